@@ -16,10 +16,6 @@ pub struct Id {
     pub serial: u64,
 }
 
-/// A table by identifier. A lookup in a tree costs several cache misses more, and a node that
-/// shares its core finds every cache cold. Its order follows from its history alone, so seeds replay.
-pub(crate) type Table<K, V> = indexmap::IndexMap<K, V, rustc_hash::FxBuildHasher>;
-
 /// The text was not of the form that `Display` prints.
 #[derive(Debug, thiserror::Error)]
 #[error("`{0}` is not an identifier; those look like 9f3a60c1d2e4b587-12")]

@@ -21,11 +21,6 @@ impl<K: Ord + Copy, V> VecMap<K, V> {
         self.0.is_empty()
     }
 
-    /// It is, unless it was decoded from what a faulty peer sent.
-    pub fn is_sorted(&self) -> bool {
-        self.0.is_sorted_by(|(a, _), (b, _)| a < b)
-    }
-
     pub fn get(&self, key: K) -> Option<&V> {
         self.find(key).ok().map(|at| &self.0[at].1)
     }

@@ -2,11 +2,13 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::hash::Hash;
 
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Direction, Opened};
-use crate::id::{InboxId, NodeId, ProcessId, ReferenceId, Table};
+use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
+use crate::table::Table;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProcessView {
@@ -118,12 +120,12 @@ pub struct Usage {
 }
 
 /// The keys that follow `after`, or all of them.
-pub(crate) fn beyond<K: Copy + Ord, V>(
+pub(crate) fn beyond<K: Copy + Ord + Hash, V>(
     table: &Table<K, V>,
     after: Option<K>,
 ) -> impl Iterator<Item = (K, &V)> {
     // A heap sorts only as many as are taken.
-    let keys = table.keys().enumerate().filter(|&(_, &key)| Some(key) > after);
-    let mut heap: BinaryHeap<_> = keys.map(|(place, &key)| Reverse((key, place))).collect();
-    std::iter::from_fn(move || heap.pop().map(|Reverse((key, place))| (key, &table[place])))
+    let keys = table.keys().copied().filter(|&key| Some(key) > after);
+    let mut heap: BinaryHeap<_> = keys.map(Reverse).collect();
+    std::iter::from_fn(move || heap.pop().map(|Reverse(key)| (key, &table[&key])))
 }

@@ -274,12 +274,6 @@ impl Holder {
         }
     }
 
-    /// Due on every sweep.
-    pub(super) fn note_if_read(&mut self) {
-        let grants = self.ledger.grants();
-        self.grants_at_sweeps = [self.grants_at_sweeps[1], grants];
-    }
-
     pub(super) fn blockage(&self, cx: &Context) -> Option<Blockage> {
         let replication = &self.replication;
         let uncopied = replication.election.is_open(self.ledger.questions())

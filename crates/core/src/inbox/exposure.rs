@@ -11,14 +11,15 @@ use crate::budget::Account;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
 use crate::ledger::Ledger;
+use crate::time::Time;
+use crate::timing::SWEEP;
 use crate::wire::Burden;
 
 impl Inboxes {
     /// An inbox that is held here and has not been read for a whole sweep.
-    pub fn unread(&self, inbox: InboxId) -> Option<&Ledger> {
+    pub fn unread(&self, now: Time, inbox: InboxId) -> Option<&Ledger> {
         let holder = self.holders.get(&inbox)?;
-        let is_unread = holder.grants_at_sweeps[0] == holder.ledger.grants();
-        is_unread.then_some(&holder.ledger)
+        (now.since(holder.granted_at) >= SWEEP).then_some(&holder.ledger)
     }
 
     /// Whether so many readers of each of these inboxes may leave this node. A duplicate counts as none.

@@ -15,8 +15,10 @@ use super::resting::{Pace, Resting, is_unfit};
 use crate::by_node::ByNode;
 use crate::context::{Context, Event, Reach};
 use crate::driver::Effect;
-use crate::id::{InboxId, NodeId, ReferenceId, Table};
+use crate::id::{InboxId, NodeId, ReferenceId};
+use crate::restless::Restless;
 use crate::stream::Address;
+use crate::table::Table;
 use crate::timing::NAME_LAG;
 use crate::trails::Trails;
 use crate::wire::*;
@@ -24,17 +26,21 @@ use crate::wire::*;
 /// Saves most writes an allocation. Clearing a larger table would cost them more than that.
 const CHANGED_ROOM_KEPT: usize = 16;
 
+/// In the order in which they came, and whether each holder is to poll its mirrors.
+type Changes = indexmap::IndexMap<InboxId, bool, rustc_hash::FxBuildHasher>;
+
 #[derive(Default)]
 pub(super) struct Holders {
     holders: Table<InboxId, Box<Holder>>,
     /// The salvages that are held here, by the inboxes that they were made of.
     salvages: BTreeMap<InboxId, InboxId>,
     by_node: ByNode<InboxId>,
-    /// Holders that have changed since they were flushed, and whether each is to poll its mirrors.
-    changed: Table<InboxId, bool>,
+    /// Holders that have changed since they were flushed.
+    changed: Changes,
     /// Holders that need looking at on every tick. The rest wait for a sweep.
     ticking: BTreeSet<InboxId>,
     resting: Resting<InboxId>,
+    restless: Restless<InboxId>,
     /// Where the passed ends were read, of the inboxes that have left this node.
     pub delivered: Trails<ReferenceId, NodeId>,
 }
@@ -63,13 +69,11 @@ impl Holders {
     pub fn naming(&mut self, node: NodeId) -> Vec<InboxId> {
         self.changed.keys().for_each(|&id| self.by_node.on_change(id));
         let nodes = |id| Some(self.holders.get(&id)?.nodes());
-        let mut found = self.by_node.find(node, self.holders.keys().copied(), nodes);
-        found.sort_by_cached_key(|id| self.holders.get_index_of(id));
-        found
+        self.by_node.find(node, self.holders.keys().copied(), nodes)
     }
 
     pub fn remove(&mut self, cx: &mut Context, id: InboxId) -> Option<Holder> {
-        let holder = self.holders.swap_remove(&id)?;
+        let holder = self.holders.remove(&id)?;
         self.ticking.remove(&id);
         holder.rests_with.inspect(|&partner| self.resting.remove(partner, id));
         holder.ledger.delivered().for_each(|(end, node)| self.delivered.insert(end, node));
@@ -140,11 +144,11 @@ impl Holders {
     }
 
     /// Each is to be flushed, and the emptied table given to `recycle`.
-    pub fn take_changed(&mut self) -> Table<InboxId, bool> {
+    pub fn take_changed(&mut self) -> Changes {
         take(&mut self.changed)
     }
 
-    pub fn recycle(&mut self, emptied: Table<InboxId, bool>) {
+    pub fn recycle(&mut self, emptied: Changes) {
         if self.changed.is_empty() && emptied.capacity() <= CHANGED_ROOM_KEPT {
             self.changed = emptied;
         }
@@ -168,7 +172,12 @@ impl Holders {
         let before = Footprint::of(holder);
         let fate = holder.flush(cx, poll);
         before.change_to(cx, Footprint::of(holder));
-        if holder.needs_tick(cx) {
+        if !holder.is_listed && !holder.is_still() {
+            self.restless.list(id, &mut holder.is_listed);
+        }
+        // To find out takes a look at every seat.
+        let is_awake = holder.rests_with.is_none() && self.ticking.contains(&id);
+        if !is_awake && holder.needs_tick(cx) {
             self.wake(id);
         }
         fate
@@ -178,8 +187,11 @@ impl Holders {
     pub fn sweep(&mut self, cx: &mut Context, hint: impl Fn(ReferenceId) -> Option<Address>) {
         self.by_node.forget();
         let mut unsettled = Vec::new();
-        for (&id, holder) in &mut self.holders {
-            holder.note_if_read();
+        debug_assert!(self.holders.iter().all(|(id, it)| {
+            it.is_listed || it.is_still() && !it.needs_tick(cx) || self.changed.contains_key(id)
+        }));
+        for id in self.restless.take() {
+            let Some(holder) = self.holders.get_mut(&id) else { continue };
             holder.note_if_alone(cx.now);
             if holder.sweep_stand_in(cx) {
                 self.changed.entry(id).or_default();
@@ -208,6 +220,10 @@ impl Holders {
                 if holder.has_outdated_question(cx) {
                     self.resting.wake_in_turn(id);
                 }
+            }
+            holder.is_listed = false;
+            if !holder.is_still() {
+                self.restless.list(id, &mut holder.is_listed);
             }
         }
         unsettled.into_iter().for_each(|id| self.wake(id));

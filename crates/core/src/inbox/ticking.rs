@@ -9,6 +9,7 @@ use super::resting;
 use super::throttle::Turn;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
+use crate::ledger::Seat;
 use crate::marks::Mark;
 use crate::wire::{Message, Standing};
 
@@ -87,6 +88,21 @@ impl Holder {
             || self.has_seats_to_tick()
             || !self.suspects.nodes.is_empty()
             || self.ledger.seats.values().any(|seat| self.may_be_sought(cx, seat))
+    }
+
+    /// See `restless`. It is a plain inbox with no mirror and no bytes, and all its ends are attached.
+    pub(super) fn is_still(&self) -> bool {
+        let Self { replication, ledger, .. } = self;
+        !self.shared
+            && self.rests_with.is_none()
+            && replication.mirrors.is_empty()
+            && !replication.owes()
+            && self.alone_since.or(self.needed_stand_in).is_none()
+            && self.suspects.nodes.is_empty()
+            && ledger.bytes() == 0
+            && ledger.is_plain()
+            && ledger.seats.values().all(Seat::is_attached)
+            && !self.has_seats_to_tick()
     }
 
     fn partner_to_rest_with(&self, cx: &mut Context) -> Option<NodeId> {

@@ -262,6 +262,9 @@ impl Holder {
 
     /// Dismisses the stragglers that have nothing left to come back for, or whose nodes are dead.
     pub(super) fn dismiss_stragglers(&mut self, cx: &mut Context) {
+        if !self.ledger.has_had_stragglers() {
+            return;
+        }
         self.follow_stragglers(cx);
         let is_dead = |seat: &Seat| {
             is_on_dead_node(cx, seat) && has_died_with(cx, &self.ledger, seat, seat.node)

@@ -14,7 +14,8 @@ use crate::stream::{Custody, Gap, Grant};
 
 impl Ledger {
     pub fn loans(&self) -> impl Iterator<Item = &Grant> {
-        self.seats.values().filter_map(|seat| Some(&seat.reading()?.loan.as_ref()?.grant))
+        let seats = self.seats.of_reading_end();
+        seats.filter_map(|(_, seat)| Some(&seat.reading()?.loan.as_ref()?.grant))
     }
 
     /// The reader whose loan holds the others up.

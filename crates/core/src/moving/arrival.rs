@@ -79,7 +79,9 @@ impl Arrival {
         mut peers: Vec<NodeId>,
     ) -> Self {
         peers.retain(|&peer| peer != cx.id && !cx.peers.is_linked(cx.now, peer));
-        let (ticket, phase) = (Ticket(cx.mint.serial()), Phase::Linking(peers));
+        let ticket = Ticket(cx.mint.serial());
+        peers.iter().for_each(|&peer| cx.ping(peer));
+        let phase = Phase::Linking(peers);
         Self {
             id,
             process,
@@ -360,8 +362,12 @@ impl Arrival {
     pub fn advance(&mut self, cx: &mut Context, processes: &mut Processes) {
         match &mut self.phase {
             Phase::Linking(peers) => {
-                peers.retain(|&peer| !cx.peers.has_echoed(peer, self.ticket.0));
-                peers.iter().for_each(|&peer| cx.ping(peer));
+                // This follows every input, so it looks at the rest only when the last has no ping on its way.
+                while peers.pop_if(|peer| cx.peers.has_echoed(*peer, self.ticket.0)).is_some() {}
+                if peers.last().is_some_and(|&last| !cx.peers.is_pinged(last)) {
+                    peers.retain(|&peer| !cx.peers.has_echoed(peer, self.ticket.0));
+                    peers.iter().for_each(|&peer| cx.ping(peer));
+                }
                 if peers.is_empty() && cx.peers.is_in_step(self.source) {
                     self.lost_peers.clear();
                     self.phase = Phase::Reserved;
@@ -387,6 +393,8 @@ impl Arrival {
     pub fn tick(&mut self, cx: &mut Context, processes: &mut Processes) {
         match &mut self.phase {
             Phase::Linking(peers) => {
+                peers.retain(|&peer| !cx.peers.has_echoed(peer, self.ticket.0));
+                peers.iter().for_each(|&peer| cx.ping(peer));
                 if let Some(&peer) = peers.iter().find(|&&peer| seems_dead(cx, peer)) {
                     self.refuse(cx, processes, MoveRefusal::PeerUnreachable(peer));
                 }

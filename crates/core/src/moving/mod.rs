@@ -380,16 +380,22 @@ impl Moves {
 
     /// Stops at the first move that leaves something to route, since a seal must find nothing in flight.
     pub fn advance(&mut self, cx: &mut Context, processes: &mut Processes) {
-        for id in self.waiting.iter().copied().collect::<Vec<_>>() {
-            self.arrive(cx, id, |arrival, cx| arrival.advance(cx, processes));
+        if self.waiting.is_empty() {
+            return;
         }
-        for id in self.waiting.iter().copied().collect::<Vec<_>>() {
+        let waiting = Vec::from_iter(self.waiting.iter().copied());
+        let mut settling = BTreeSet::new();
+        for &id in &waiting {
+            self.arrive(cx, id, |arrival, cx| {
+                arrival.advance(cx, processes);
+                settling.extend(arrival.is_settling().then_some(arrival.process));
+            });
+        }
+        for id in waiting {
             let Some(process) = self.departures.get(&id).map(|departure| departure.process) else {
                 continue;
             };
-            let mut earlier = self.waiting.iter().filter_map(|id| self.arrivals.get(id));
-            let settled =
-                !earlier.any(|arrival| arrival.process == process && arrival.is_settling());
+            let settled = !settling.contains(&process);
             self.depart(cx, id, |departure, cx| departure.advance(cx, processes, settled));
             if !cx.events.is_empty() {
                 return;

@@ -12,11 +12,12 @@ use crate::budget::{Account, Held};
 use crate::call::Direction;
 use crate::context::{Context, KeptOut};
 use crate::endpoints::Endpoints;
-use crate::id::{InboxId, NodeId, ProcessId, ReferenceId, Table};
+use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
 use crate::ledger::Ledger;
 use crate::limits::WRITE_OVERHEAD_BYTES;
 use crate::process_record::{Process, Task};
 use crate::reference::Reference;
+use crate::table::Table;
 use crate::time::Time;
 use crate::timing::SWEEP;
 use crate::wire::ToReference;
@@ -158,7 +159,7 @@ impl Stuck {
             ends.filter(|it| it.direction() == Direction::Read).map(|it| it.tether.inbox).collect();
         let is_blocked = |id| is_blocked(processes, endpoints, blocked, id);
         let mut stuck = Self::default();
-        for ledger in inputs.into_iter().filter_map(|it| inboxes.unread(it)) {
+        for ledger in inputs.into_iter().filter_map(|it| inboxes.unread(cx.now, it)) {
             if ledger.seats.iter().all(|(id, seat)| seat.reading().is_none() || is_blocked(id)) {
                 stuck.count(cx, endpoints, ledger);
             }

@@ -16,9 +16,10 @@ use crate::call::{Call, CallError, CallId, Descriptor, Direction, Framing, Reply
 use crate::context::{Caller, Context, KeptOut, Parting};
 use crate::driver::Effect;
 use crate::endpoints::Endpoints;
-use crate::id::{InboxId, ProcessId, Table};
+use crate::id::{InboxId, ProcessId};
 use crate::process_record::{Description, Hold, Parked, Pending, Process, Stage, Task};
 use crate::stream::Grant;
+use crate::table::Table;
 use crate::time::Time;
 use crate::view::ProcessView;
 
@@ -210,6 +211,9 @@ impl Processes {
                 }
             });
         }
+        if self.shared.retries.is_empty() {
+            return;
+        }
         let due: Vec<_> = self.shared.retries.extract_if(.., |_, time| *time <= cx.now).collect();
         for (caller, _) in due {
             self.with(cx, caller.process, |calls| calls.pursue_opening(caller.call));
@@ -314,7 +318,7 @@ impl Processes {
     }
 
     pub fn take(&mut self, cx: &mut Context, id: ProcessId) -> Option<Process> {
-        let mut process = self.processes.swap_remove(&id)?;
+        let mut process = self.processes.remove(&id)?;
         cx.budget.record(process.account, process.held(), Held::NOTHING);
         for (call, pending) in process.calls.iter() {
             if let Some((deadline, _)) = pending.deadline {
@@ -338,10 +342,12 @@ impl Processes {
 
     pub fn views(&self) -> Vec<ProcessView> {
         let opened = |(descriptor, description)| self.endpoints.opened(descriptor, description);
-        Vec::from_iter(self.processes.iter().map(|(&id, process)| ProcessView {
-            id,
-            frozen: process.is_frozen(),
-            descriptors: process.descriptors.iter().map(opened).collect(),
+        Vec::from_iter(crate::view::beyond(&self.processes, None).map(|(id, process)| {
+            ProcessView {
+                id,
+                frozen: process.is_frozen(),
+                descriptors: process.descriptors.iter().map(opened).collect(),
+            }
         }))
     }
 
@@ -365,7 +371,7 @@ impl Processes {
         if process.calls.is_empty()
             && let Some(exit) = process.exit.take()
         {
-            self.processes.swap_remove(&id);
+            self.processes.remove(&id);
             // Those of an opening that was given up close with no call waiting for them.
             for left in self.endpoints.references.ids_owned_by(id) {
                 self.endpoints.references.update(cx, left, |reference, _| reference.owner = None);
@@ -373,7 +379,8 @@ impl Processes {
             let result = exit.error.map_or(Ok(Reply::Done), Err);
             cx.effects.push(Effect::Complete { process: id, call: exit.call, result });
         }
-        self.processes
-            .extend(self.shared.newborn.drain(..).map(|(id, child)| (id, Box::new(child))));
+        for (id, child) in self.shared.newborn.drain(..) {
+            self.processes.insert(id, Box::new(child));
+        }
     }
 }

@@ -48,6 +48,10 @@ impl Reference {
         self.report.iter_mut().for_each(|report| _ = report.doubted.get_or_insert(cx.now));
     }
 
+    pub(super) fn doubts_report(&self) -> bool {
+        self.report.as_ref().is_some_and(|report| report.doubted.is_some())
+    }
+
     /// Due on every sweep. A holder that has the report too says so unasked, once its own mesh has caught up.
     pub(super) fn question_report(&self, cx: &mut Context) {
         let doubted = self.report.as_ref().and_then(|report| report.doubted);

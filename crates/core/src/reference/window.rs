@@ -44,6 +44,10 @@ impl Window {
         }
     }
 
+    pub fn is_usual(&self) -> bool {
+        self.extra_bytes == 0 && !self.was_needed
+    }
+
     pub fn sweep(&mut self) {
         if !take(&mut self.was_needed) {
             self.extra_bytes /= 4;
