@@ -352,10 +352,10 @@ impl Processes {
     }
 
     fn pause_reads(&mut self, cx: &mut Context, id: ProcessId, paused: bool) {
-        for reference in self.endpoints.references.ids_owned_by(id) {
-            self.endpoints
-                .references
-                .update(cx, reference, |reference, _| reference.set_paused(paused));
+        let references = &mut self.endpoints.references;
+        let readers = references.owned_by(id).filter(|it| it.direction() == Direction::Read);
+        for reader in Vec::from_iter(readers.map(|it| it.tether.id)) {
+            references.update(cx, reader, |reader, _| reader.set_paused(paused));
         }
     }
 
