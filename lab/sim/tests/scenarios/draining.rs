@@ -132,6 +132,23 @@ fn a_broken_pipe_whose_writer_lies_in_a_message_stays_broken_and_is_not_lost() {
     s.finish();
 }
 
+/// Its name keeps it from being collected as a cycle, and it has no other reader to follow.
+#[test]
+fn a_fifo_that_carries_its_only_reader_leaves_with_its_bytes() {
+    let mut s = lossless(4);
+    let open = |end| Request::OpenFifo { name: "jobs".into(), end };
+    let reader = s.open(0, open(Direction::Read));
+    let opening = s.start(reader.process, open(Direction::Write));
+    let writer = s.opened(reader.process, opening);
+    let pass = s.start_pass(writer, 8, vec![reader.descriptor]);
+    s.result(pass).unwrap();
+    s.close(reader).unwrap();
+    retire(&mut s, &[0]);
+    let reader = s.open(3, open(Direction::Read));
+    assert_eq!(s.read(reader, 64), Ok(8));
+    s.finish();
+}
+
 #[test]
 fn an_inbox_that_carries_one_of_its_own_readers_leaves_with_the_other() {
     let mut s = lossless(4);
