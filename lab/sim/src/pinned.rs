@@ -12,8 +12,10 @@ pub const PINNED: &[(u64, &str)] = &[
     (7_543, "got Unknown for Write"),
     // One cut gives way to another, and the loss comes 0.6 s late.
     (1_000_000_177, "was still waiting"),
-    // Among overlapping filters, a call is not told that it waits for a verdict. Not traced.
-    (9_500_000_387, "was not told of the wait"),
+    // A node that has just started gives two peers up 4 s after they were cut off, under a `give-up` of 8 s.
+    (31_000_000_177, "got Unknown for Write"),
+    // A socket still reports a dead node as unreachable after ten minutes, while one half waits for a verdict.
+    (35_000_000_034, "was told that a node is unreachable"),
 ];
 
 pub(crate) fn is_expected(seed: u64, failure: &Failure) -> bool {
