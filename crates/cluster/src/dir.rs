@@ -168,7 +168,7 @@ impl ClusterDir {
 }
 
 /// A supervisor's sole use of a directory.
-pub(crate) struct Tenancy {
+pub struct Tenancy {
     pub dir: ClusterDir,
     janitor: Option<Child>,
     _lock: File,

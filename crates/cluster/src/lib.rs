@@ -16,7 +16,7 @@ mod zone;
 pub use block::Block;
 pub use child::{cpu_time, data_bytes, die_with_supervisor, pss_bytes};
 pub use cluster::{Cluster, NodeInfo, allow_many_files};
-pub use dir::ClusterDir;
+pub use dir::{ClusterDir, Tenancy};
 pub use error::{ClusterError, Doing};
 pub use plan::{ArbiterKind, PORT_DEFAULT, Plan, ZONES};
 pub use reach::{Asked, Member};

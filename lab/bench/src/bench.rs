@@ -96,6 +96,7 @@ pub fn bench(mut options: BenchOptions) -> Result<Report, BenchError> {
     let network = faults::network(&workload, options.delay)?;
     let progress = Progress::new(options.progress, options.machines.is_some());
     progress.say(format!("starting {} nodes", workload.nodes));
+    let _copy = crate::binary::copy_for(&workload, &mut options.binary)?;
     let (_scratch, site, archive) = start(&workload, &mut options, network)?;
     // A run with real faults cannot be had again, so whatever goes wrong keeps its evidence.
     match run(&workload, &options, &site, &archive, &progress) {

@@ -3,6 +3,7 @@
 
 mod archive;
 mod bench;
+mod binary;
 mod clients;
 mod clock;
 mod faults;

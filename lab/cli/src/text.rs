@@ -1,6 +1,6 @@
 //! Maps this binary's code in huge pages.
 //!
-//! All nodes share the code, but each has its own page tables, which have left the caches whenever it wakes.
+//! The bench's `binary.rs` says why. On a disk its copy is enough, and in `tmpfs` it takes this advice too.
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
