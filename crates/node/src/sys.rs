@@ -15,7 +15,7 @@ use rustix::process::Pid;
 use socket2::SockAddr;
 
 pub(crate) use self::cache::{prefetch, prefetch_bytes, prefetch_front};
-pub(crate) use self::heap::{keep_freed_memory, return_freed_memory};
+pub(crate) use self::heap::{keep_freed_memory, return_freed_memory, suit_heap_to};
 pub(crate) use self::last_datagrams::LastDatagrams;
 pub(crate) use self::stack::last_stack_of;
 

@@ -15,16 +15,19 @@ use crate::tcp::{self, unless_blocked};
 /// The most that one link reads or writes in one turn of the loop.
 pub(super) const TURN_BYTES: usize = 128 << 10;
 
-/// Working space, shared by all of a node's sessions.
+/// Working space, shared by all of a node's sessions. A node that has none never needs it.
+#[derive(Default)]
 pub(super) struct Scratch {
     received: Vec<u8>,
     sealed: Vec<u8>,
 }
 
-impl Default for Scratch {
-    fn default() -> Self {
-        // The slack is for records' headers and tags, and for a key update.
-        Self { received: vec![0; TURN_BYTES], sealed: vec![0; TURN_BYTES + 4096] }
+impl Scratch {
+    fn prepare(&mut self) {
+        if self.received.is_empty() {
+            // The slack is for records' headers and tags, and for a key update.
+            *self = Self { received: vec![0; TURN_BYTES], sealed: vec![0; TURN_BYTES + 4096] };
+        }
     }
 }
 
@@ -76,6 +79,7 @@ impl Session {
         deliver: &mut dyn FnMut(&[u8]) -> Result<(), Fault>,
     ) -> Result<Received, Fault> {
         let kept = self.partial.len();
+        scratch.prepare();
         if kept >= scratch.received.len() {
             return Err(Fault::Malformed("an endless handshake"));
         }
@@ -94,6 +98,7 @@ impl Session {
     pub fn send(&mut self, plain: &[u8], scratch: &mut Scratch) -> Result<(), Fault> {
         // Every whole record was delivered when it was received.
         let deliver = &mut |_: &[u8]| Err(Fault::Malformed("a record out of turn"));
+        scratch.prepare();
         let work = Work { deliver, plain, sealed: &mut scratch.sealed, sealed_bytes: 0 };
         let mut partial = mem::take(&mut self.partial);
         self.run(&mut partial, work)

@@ -1,4 +1,16 @@
-//! When the daemon's heap gives memory back. With any allocator but glibc's, this does nothing.
+//! How the daemon's heap takes memory and gives it back. With any allocator but glibc's, this does nothing.
+#![cfg_attr(not(target_env = "gnu"), allow(unused))]
+
+use std::sync::OnceLock;
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Less than `FREED_BYTES_KEPT`, or glibc would give it back at once.
+const HUGE_BYTES: usize = 7 * HUGE_PAGE_BYTES;
+/// With fewer, a node's heap is a few megabytes, and one huge page would be a large part of it.
+const HUGE_MEMBERS_MIN: usize = 100;
+
+/// Where the part of the heap ends that is in huge pages.
+static HUGE_END: OnceLock<usize> = OnceLock::new();
 
 /// By default glibc gives every large buffer back to the kernel, and faults the next one in again.
 pub(crate) fn keep_freed_memory() {
@@ -12,11 +24,37 @@ pub(crate) fn keep_freed_memory() {
     }
 }
 
-/// Gives the kernel back what has been kept, and the holes that a burst has left.
+/// In a large cluster, puts what is allocated next in huge pages. Each packet there is for another peer and
+/// another stream, and with small pages the walk of the page tables would miss the cache as well.
+pub(crate) fn suit_heap_to(members: usize) {
+    #[cfg(target_env = "gnu")]
+    if members >= HUGE_MEMBERS_MIN {
+        // SAFETY: the advice changes no contents, and is for memory that this owns. The block is never used again.
+        HUGE_END.get_or_init(|| unsafe {
+            let block = libc::malloc(HUGE_BYTES);
+            let skipped = HUGE_PAGE_BYTES - block.addr() % HUGE_PAGE_BYTES;
+            // Only the main thread's heap grows by `sbrk`.
+            if block.is_null() || block > libc::sbrk(0) {
+                libc::free(block);
+                return 0;
+            }
+            let bytes = HUGE_BYTES - HUGE_PAGE_BYTES;
+            libc::madvise(block.byte_add(skipped), bytes, libc::MADV_HUGEPAGE);
+            // What lies before the first huge page stays allocated and untouched, and the rest is free again.
+            std::hint::black_box(libc::realloc(block, skipped));
+            block.addr() + HUGE_BYTES + HUGE_PAGE_BYTES
+        });
+    }
+}
+
+/// Gives the kernel back what has been kept, and the holes that a burst has left. A hole would split a huge
+/// page, so a heap that has those is left alone until it outgrows them.
 pub(crate) fn return_freed_memory() {
     #[cfg(target_env = "gnu")]
-    // SAFETY: this call takes and returns only numbers.
+    // SAFETY: these calls take and return only numbers.
     unsafe {
-        libc::malloc_trim(0);
+        if HUGE_END.get().is_none_or(|&end| libc::sbrk(0).addr() > end) {
+            libc::malloc_trim(0);
+        }
     }
 }

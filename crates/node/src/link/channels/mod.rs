@@ -130,7 +130,7 @@ impl Channels {
     pub fn new(port: Port, secret: [u8; 32], origin: Instant, members: usize) -> io::Result<Self> {
         let (receive_bytes, goodbyes) = (port.make_room(members)?, Goodbyes::start(port.ip())?);
         Ok(Self {
-            intake: Some(Intake::default()),
+            intake: Some(Intake::new()?),
             port,
             transport: Transport::new(Limits { members, receive_bytes }),
             origin,

@@ -7,11 +7,11 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
-use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::sync::Once;
 use std::time::{Instant, SystemTime};
 
+use memmap2::MmapMut;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
@@ -50,14 +50,17 @@ pub(crate) struct Port {
 
 /// Datagrams that have been taken from the socket.
 pub(super) struct Intake {
-    bytes: Vec<u8>,
+    first: Vec<u8>,
+    /// The other buffers. In the heap they could be in a huge page, and so take memory though never touched.
+    others: MmapMut,
     runs: VecDeque<Run>,
     /// Unless the socket is known to be empty, when the oldest datagram in it may have come.
     ready_since: Option<Instant>,
 }
 
 struct Run {
-    bytes: Range<usize>,
+    buffer: usize,
+    bytes: usize,
     datagram_bytes: usize,
     arrival: Arrival,
 }
@@ -174,16 +177,16 @@ impl Port {
     }
 }
 
-impl Default for Intake {
-    fn default() -> Self {
-        Self { bytes: vec![0; BUFFERS * BUFFER_BYTES], runs: VecDeque::new(), ready_since: None }
-    }
-}
-
 impl Intake {
+    pub fn new() -> io::Result<Self> {
+        let (first, others) =
+            (vec![0; BUFFER_BYTES], MmapMut::map_anon((BUFFERS - 1) * BUFFER_BYTES)?);
+        Ok(Self { first, others, runs: VecDeque::new(), ready_since: None })
+    }
+
     pub fn prefetch(&self) {
         sys::prefetch_front(&self.runs);
-        sys::prefetch_bytes(self.bytes.as_ptr(), USUAL_DATAGRAM_BYTES);
+        sys::prefetch_bytes(self.first.as_ptr(), USUAL_DATAGRAM_BYTES);
     }
 
     pub fn on_readable(&mut self) {
@@ -200,23 +203,32 @@ impl Intake {
         if self.runs.is_empty() && self.ready_since.take().is_some() {
             self.fill(port);
         }
-        let Run { bytes, datagram_bytes, arrival } = self.runs.pop_front()?;
-        Some((arrival, self.bytes[bytes].chunks_mut(datagram_bytes.max(1))))
+        let Run { buffer, bytes, datagram_bytes, arrival } = self.runs.pop_front()?;
+        Some((arrival, self.buffers().nth(buffer)?[..bytes].chunks_mut(datagram_bytes.max(1))))
+    }
+
+    fn buffers(&mut self) -> impl Iterator<Item = &mut [u8]> {
+        std::iter::once(&mut self.first[..]).chain(self.others.chunks_mut(BUFFER_BYTES))
     }
 
     fn fill(&mut self, port: &Port) {
-        let mut chunks = self.bytes.chunks_mut(BUFFER_BYTES);
-        let mut buffers =
-            [(); BUFFERS].map(|()| IoSliceMut::new(chunks.next().unwrap_or_default()));
+        let mut buffers = {
+            let mut all = self.buffers();
+            [(); BUFFERS].map(|()| IoSliceMut::new(all.next().unwrap_or_default()))
+        };
         let mut runs = [RecvMeta::default(); BUFFERS];
         let count = port.state.recv((&port.socket).into(), &mut buffers, &mut runs).unwrap_or(0);
         // The kernel stamps datagrams by the wall clock.
         let (now, date) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        for (run, start) in runs[..count].iter().zip((0..).step_by(BUFFER_BYTES)) {
+        for (buffer, run) in runs[..count].iter().enumerate() {
             let age = date.saturating_sub(run.timestamp.unwrap_or(date));
             let arrival = Arrival { from: run.addr, at: now.checked_sub(age).unwrap_or(now) };
-            let bytes = start..start + run.len;
-            self.runs.push_back(Run { bytes, datagram_bytes: run.stride, arrival });
+            self.runs.push_back(Run {
+                buffer,
+                bytes: run.len,
+                datagram_bytes: run.stride,
+                arrival,
+            });
         }
         self.ready_since = self.runs.get(BUFFERS - 1).map(|run| run.arrival.at);
     }
