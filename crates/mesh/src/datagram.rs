@@ -235,6 +235,11 @@ impl Datagram {
         )
     }
 
+    /// Whether it only says who is alive, and tests no path. It may then go ahead of data.
+    pub fn is_evidence(&self) -> bool {
+        !matches!(self.0, Body::Probe { .. } | Body::Answer { .. } | Body::Knock(_))
+    }
+
     /// For traces and counters.
     pub fn kind(&self) -> &'static str {
         match self.0 {

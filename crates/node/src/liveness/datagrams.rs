@@ -16,16 +16,25 @@ pub(super) const BATCH: usize = 16;
 pub(super) const DATAGRAM_BYTES_MAX: usize = driftline_mesh::DATAGRAM_BYTES_MAX + OVERHEAD_BYTES;
 /// Room for a probe from each of thousands of peers.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+/// Class selector 6, which is for a network's own control, and the highest priority that needs no privilege.
+const TRAFFIC_CLASS: u32 = 6 << 5;
+const PRIORITY: u32 = 6;
 
 pub(crate) fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
     tune(UdpSocket::bind(address)?)
 }
 
 /// The port's third socket, after that of the channels. It gets the datagrams that can wait, and nothing polls it.
+/// What it sends goes ahead of data, in queues that tell the two apart.
 pub(super) fn bind_for_answers(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     socket.set_reuse_port(true)?;
     socket.bind(&address.into())?;
+    // Heartbeats work without a mark that the socket's family or a sandbox lacks. The class sets a priority of
+    // its own, so that comes last.
+    socket.set_tos_v4(TRAFFIC_CLASS).ok();
+    socket.set_tclass_v6(TRAFFIC_CLASS).ok();
+    socket.set_priority(PRIORITY).ok();
     tune(socket.into())
 }
 
@@ -114,6 +123,13 @@ mod tests {
             buffers.receive(&socket).any(|(_, age)| age >= pause / 2)
         };
         assert!((0..500).any(&mut is_stamped));
+    }
+
+    #[test]
+    fn heartbeats_are_marked_to_go_ahead_of_data() {
+        let socket = bind_for_answers(([127, 0, 0, 1], 0).into()).unwrap();
+        let socket = SockRef::from(&socket);
+        assert_eq!((socket.tos_v4().unwrap(), socket.priority().unwrap()), (0xc0, 6));
     }
 
     #[test]

@@ -40,6 +40,8 @@ pub(super) struct Heartbeat {
     keys: Keys,
     buffers: Buffers,
     batch: Batch,
+    /// Heartbeats and tables, which leave by `answers`. Probes and knocks must meet the queues that data meets.
+    marked: Batch,
     /// Each with the time at which it reached this machine.
     received: Vec<(NodeId, Datagram, Carriage, Time)>,
     to_send: SendQueue,
@@ -48,7 +50,7 @@ pub(super) struct Heartbeat {
 
 impl Heartbeat {
     pub fn new(shared: Arc<Shared>, socket: UdpSocket, keys: Keys) -> io::Result<Self> {
-        let (carriers, buffers, batch, received, to_send, watchdog) = Default::default();
+        let (carriers, buffers, batch, marked, received, to_send, watchdog) = Default::default();
         let streams = Streams::new(socket.local_addr()?.ip());
         Ok(Self {
             shared,
@@ -59,6 +61,7 @@ impl Heartbeat {
             keys,
             buffers,
             batch,
+            marked,
             received,
             to_send,
             watchdog,
@@ -138,12 +141,17 @@ impl Heartbeat {
             self.send(now, from_mesh(to), datagram);
             self.shared.datagrams_sent.fetch_add(1, Relaxed);
             if count % BATCH == 0 {
-                self.batch.send(&self.socket);
+                self.flush();
             }
             if !is_heartbeat && self.shared.now().since(now) >= span {
                 break;
             }
         }
+        self.flush();
+    }
+
+    fn flush(&mut self) {
+        self.marked.send(&self.answers);
         self.batch.send(&self.socket);
     }
 
@@ -151,7 +159,8 @@ impl Heartbeat {
         self.keys.vouch_for(&mut datagram);
         let carriage = self.carriers.choose(now, to_mesh(to), &datagram);
         if matches!(carriage, Carriage::Udp | Carriage::Lifeline { and_udp: true }) {
-            self.keys.seal(to, datagram.can_wait(), &mut self.batch, |into| datagram.encode(into));
+            let batch = if datagram.is_evidence() { &mut self.marked } else { &mut self.batch };
+            self.keys.seal(to, datagram.can_wait(), batch, |into| datagram.encode(into));
         }
         if carriage != Carriage::Udp
             && let Some((address, sealed)) = self.keys.seal_for_tcp(to, &datagram)

@@ -31,8 +31,8 @@ const URGENT: u8 = 0;
 const CAN_WAIT: u8 = 2;
 const TAG_BYTES: usize = 16;
 pub(super) const OVERHEAD_BYTES: usize = 1 + 3 * size_of::<u64>() + TAG_BYTES;
-/// A datagram that this many have overtaken cannot be told from a replay.
-const NUMBERS_KEPT: usize = 4;
+/// A datagram that this many have overtaken cannot be told from a replay. Heartbeats overtake probes in a queue.
+const NUMBERS_KEPT: usize = 16;
 /// Set in the number of a datagram that goes by TCP. UDP overtakes those, and knocks overtake each
 /// other, so they are counted apart and more of them are kept.
 const BY_TCP: u64 = 1 << 63;
