@@ -120,10 +120,12 @@ impl Budget {
         self.credit += count;
     }
 
-    /// If all that the last sweep sent has come back quickly, this one may send twice as much.
-    pub fn begin_sweep(&mut self) {
+    /// If all that the last sweep sent has come back quickly, this one may send twice as much. But where witnesses
+    /// are behind, it is CPU that is short, and some quick answers show no room for more.
+    pub fn begin_sweep(&mut self, are_behind: bool) {
         let spent = std::mem::take(&mut self.spent);
         self.credit += if self.credit >= spent { spent } else { 0 };
+        self.credit *= u32::from(!are_behind);
     }
 
     /// Credit that a sweep has not used goes back into the bucket, which holds no more than its burst.

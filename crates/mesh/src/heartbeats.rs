@@ -119,6 +119,13 @@ impl Heartbeats {
         }
     }
 
+    /// How many witnesses' turns have come.
+    pub fn due(&self, now: Time) -> usize {
+        let turns = self.choices.len().max(1);
+        let missed = now.since(self.next).div_duration_f32(HEARTBEAT / turns as u32);
+        turns.min(1 + missed.round() as usize)
+    }
+
     /// Sends the one heartbeat whose turn it is. Taking turns keeps the freshest evidence fresher.
     pub fn beat(&mut self, now: Time, is_late: bool, evidence: &Evidence, out: &mut Output) {
         let (roster, turns) = (&*evidence.roster, self.choices.len().max(1));

@@ -64,6 +64,7 @@ impl Resting {
         let is_unvouched = own.hubs_reached.is_none() && self.vouched.is_some();
         if is_unvouched || own.overrun.is_some() != self.overrun.is_some() {
             self.wake_where(awake, evidence, |_, rest| rest.is_watched);
+            awake.values_mut().for_each(|peer| peer.wait = None);
         }
         let stale = self.proofs(evidence).filter(|it| it.1 + FRESH <= now);
         let stale = Vec::from_iter(stale.map(|it| evidence.roster.listing().nodes[it.0]));
@@ -81,7 +82,8 @@ impl Resting {
         evidence: &Evidence,
     ) -> Time {
         awake.retain(|&node, peer| {
-            let Some(rest) = peer.rest(now, own, evidence) else { return true };
+            let rest = peer.wait.is_none().then(|| peer.rest(now, own, evidence));
+            let Some(rest) = rest.flatten() else { return true };
             let place = evidence.roster.place(node);
             place.into_iter().for_each(|place| self.watched[place] = rest.is_watched);
             self.peers.insert(node, rest);

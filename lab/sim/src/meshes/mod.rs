@@ -178,6 +178,13 @@ impl Meshes {
         self.deliver(machine)
     }
 
+    /// The machine misses an answer from the peer, as a core would say.
+    pub fn probe(&mut self, machine: Machine, peer: Machine) -> Checked {
+        self.contract.watch(self.env.now, machine, peer);
+        self.network.probe(&mut self.env, machine, peer);
+        self.deliver(machine)
+    }
+
     /// Notes of different sizes go in different lanes.
     pub fn send(&mut self, machine: Machine, peer: Machine, bytes: usize) -> Checked {
         self.post(machine, peer, bytes);

@@ -5,7 +5,7 @@ use driftline_sim::{
     Fault, Frames, Impairment, MS, Machine, Meshes, Micros, SECOND, Scenario, Traffic,
 };
 
-use crate::mesh::{cluster, confine, has_lost, others, run, witnesses};
+use crate::mesh::{cluster, confine, has_lost, link, others, run, witnesses};
 use crate::support::{Script, frames};
 
 /// One node, which is no witness, and all the others watch each other.
@@ -63,6 +63,62 @@ fn a_node_that_is_cut_off_does_not_look_for_a_filter_on_each_of_its_paths() {
     let sent = sent_during(&mut m, centre, 5 * SECOND);
     assert!(m.machines().all(|peer| peer == centre || has_lost(&m, centre, peer)));
     assert!(sent <= 8 * 400, "it sent {sent}");
+}
+
+/// Its links overrun a queue, and five times a second its core misses an answer from every peer.
+fn swamp(m: &mut Meshes, centre: Machine, span: Micros) {
+    for _ in 0..span / (200 * MS) {
+        m.report_overrun(centre);
+        for peer in m.machines().filter(|&it| it != centre) {
+            if !has_lost(m, centre, peer) {
+                m.probe(centre, peer).unwrap();
+            }
+        }
+        run(m, 200 * MS);
+    }
+}
+
+#[test]
+fn a_swamped_node_does_as_little_among_many_peers_as_among_few() {
+    for machines in [50, 400] {
+        let mut m = cluster(machines);
+        let centre = others(&m)[0];
+        swamp(&mut m, centre, 2 * SECOND);
+        let work = |m: &Meshes| [m.wakings(centre), m.packets_sent(centre).probing];
+        let before = work(&m);
+        swamp(&mut m, centre, 10 * SECOND);
+        let [wakings, probes] = [0, 1].map(|it| (work(&m)[it] - before[it]) / 10);
+        assert!(wakings <= 12 && probes <= 3, "{wakings} and {probes} a second among {machines}");
+        assert_eq!((&m.events[..], &m.reports[..]), (&[][..], &[][..]));
+    }
+}
+
+#[test]
+fn a_swamped_node_loses_the_dead_and_the_filtered_in_time() {
+    for (phase, traffic) in (0..5).flat_map(|it| [(it, Traffic::All), (it, Traffic::Large)]) {
+        let (mut m, centre) = star(100);
+        let victim = others(&m)[phase];
+        // The victim needs peers enough to knock at the hubs.
+        others(&m)[10..14].iter().for_each(|&it| m.watch(victim, it).unwrap());
+        swamp(&mut m, centre, 2 * SECOND + phase as Micros * 200 * MS);
+        m.strike(confine(&m, victim, &[], traffic));
+        swamp(&mut m, centre, 5 * SECOND);
+        assert!(has_lost(&m, centre, victim), "{traffic:?} in phase {phase}");
+        assert!(m.events.iter().all(|it| it.3 != Lost || it.1 == victim || it.2 == victim));
+    }
+}
+
+#[test]
+fn a_swamped_node_still_finds_a_way_round_a_cut() {
+    let (mut m, centre) = star(200);
+    let peer = others(&m)[0];
+    link(&mut m, centre, peer);
+    swamp(&mut m, centre, 2 * SECOND);
+    m.strike(Fault::cut(centre, peer));
+    m.send(centre, peer, 8).unwrap();
+    swamp(&mut m, centre, 10 * SECOND);
+    assert_eq!(m.waited(centre, peer), None);
+    assert_no_loss(&m);
 }
 
 #[test]
@@ -144,4 +200,15 @@ fn a_holder_that_waits_for_a_full_network_keeps_its_shared_stream() {
     s.write(pipe.writer, 24).unwrap();
     assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
     s.finish();
+}
+
+/// Its verdicts are those of a node that is cut off, though its overload could explain the old evidence too.
+#[test]
+fn a_swamped_node_that_is_cut_off_with_a_few_others_loses_the_rest_in_time() {
+    let (mut m, centre) = star(200);
+    let few = Vec::from_iter((0..200).filter(|&it| it % 20 == 0 || it == centre));
+    swamp(&mut m, centre, 2 * SECOND);
+    m.strike(Fault::Partition(few.clone()));
+    swamp(&mut m, centre, 5 * SECOND);
+    assert!(m.machines().all(|it| has_lost(&m, centre, it) != few.contains(&it)));
 }
