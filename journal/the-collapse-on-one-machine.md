@@ -21,7 +21,8 @@ The old bench cannot share a link, so it ran behind the same shaper from outside
 | | f63de307, twice | **thousands, until the run was ended** | a restarted node had not joined after 90 s |
 | | with the cure for starved witnesses, before it landed | 0 among untouched nodes; 123 among restarted ones | 924 violations: 829 hangs, 54 late errors, 40 without a cause. Overloaded for 77% of the time |
 | | and with a witness that says when its table is partial | 0 | a restarted node had not joined after 90 s |
-| 96, 128 bytes, 4 | the same | 0 | 4,325 late errors, the latest after 66 s; 6 without a cause. Overloaded for 89% of the time |
+| | 423a4f59, which is that cure as it landed, without the partial tables | 0 among untouched nodes; 88 among restarted ones | a restarted node had not joined after 90 s |
+| 96, 128 bytes, 4 | with the partial tables | 0 | 4,325 late errors, the latest after 66 s; 6 without a cause. Overloaded for 89% of the time |
 
 The first draft was dropped because the old code did not collapse in it. With large records the transports' windows keep the queue under 2 s, and probes are a small part of the bytes. The real machines were short of packets and not of bytes, which small records imitate.
 The last row was an attempt to stay within the cores, and did not. The first run of each of the two old trees with 160 nodes ran beside the other, so those were short of CPU too.
@@ -41,8 +42,10 @@ That is read from the logs and the code, and not staged in the simulator. The cu
 - **A shared stream's ending needs a round trip.** In the first draft the holder lost the writer after 4.1 s, and every watch said so. The reads ended 1.5 to 3.6 s later, probably once the standby had agreed across the queue.
 - **Recruiting does not wait for a slow answer.** Behind a round trip of several seconds a holder asked for a standby twelve times in 30 s, and its readers were told after 66 s.
 - **No node can join** while the queue lasts.
-- **The mesh grows in trouble.** Its heartbeats, tables and gossip rose from 5 to about 10 Mbit/s in all, though a quarter of the nodes were gone. One zone's queue stood at 2.5 s for 90 s.
-  Even in the calm the mesh is over half of this network's bytes, which is far more than on the real machines.
+- **Trouble still makes load.** Two captures of 6 s at 423a4f59 show what each zone sent, in Mbit/s, on links of 6 that carry 4.5 in the calm.
+  Just after the losses, TCP other than the arbiter's took 1.7 to 1.8. Twenty seconds later, datagrams of full size to the dead zone's addresses took 0.85, and those are probably dials.
+- **The dead witnesses' successors are all in one zone,** which then had 6 of the 13, and sent 2.2 Mbit/s of tables and gossip against the others' 1.3. Its queue stood at 2.5 to 9 s.
+  Even in the calm the mesh is over half of this network's bytes, which is probably far more than on the real machines.
 
 ## Wrong guesses
 
