@@ -34,3 +34,49 @@ The load average was over 200 on 32 cores. Wall times ran from 94 to 426 ms, and
 ## Not tried
 
 A spare warden that has made its namespaces ahead, for the node's latest user; making the client's streams in one round trip; and not asking for loads where the answer is unused.
+
+## On a quiet machine
+
+An EPYC VM with 32 cores and six nodes, release builds without LTO. One `run true` under `perf record` of every system call took 32 ms, and 25 without that.
+
+| step | ms |
+| --- | --: |
+| The client is loaded, and parses its arguments; 1.1 of that is relocation | 3.4 |
+| It forks, joins a node and makes its plan | 4.1 |
+| Seven calls to its node, one after another | 1.8 |
+| The stage is placed on another node | 2.0 |
+| The warden is spawned and loaded | 4.3 |
+| The namespaces | 1.4 |
+| The plan, the tmpfs and the host name | 2.3 |
+| Three FUSE files are mounted and opened | 2.3 |
+| The process group, the library, and a `$TMPDIR` on ext4 (1.0) | 1.8 |
+| The cgroup, the filter and the adopter | 1.7 |
+| `bash -c true`, which takes 2 by itself | 3.7 |
+| The exit reaches the client | 2.0 |
+| The client's two processes end | 1.5 |
+
+No step has a seventh. Page faults and wake-ups are dear on such a machine, and there are two `exec`s of a large binary and six forks in a row.
+
+These were changed together, and their gains were not measured singly:
+- `run`, `sh`, `exec` and the warden are parsed without building the other commands' flags. clap's own `defer` was tried first, and changed the help and the completions.
+- The founder of the process group shares the warden's memory.
+- The roots of the FUSE mounts are closed only once the program runs, since each close waits for all processors.
+- The seccomp listener wakes its peer on the same core.
+- The preloaded library answers `fstat` of a standard stream from the kernel's cache. That was a round trip through the node and the warden at the start of nearly every program.
+
+| `scripts/bench-jobs`, `scripts/real-builds` | `f63de307` | with those | target |
+| --- | --- | --- | --- |
+| one stage, ms, two medians of 41 | 27, 28 | 26, 25 | 10 |
+| three stages | 36, 36 | 36, 34 | |
+| empty recipes a second, `make -j32`, the median of three | 453 | 468 | 500 |
+| busybox, `-j32`, over bash's time, one run | 2.14 | 1.92 | 1.15 |
+| xz-utils, `-j4` on four cores, one run | | 1.37 | 1.15 |
+
+**All are missed.** Busybox's 853 recipes include long serial stretches, in which each start counts in full.
+
+**Wrong guess.** The `fstat` was taken for a good part of what each of `xargs`'s children costs, but that line stayed at 1.96 times bash's time, 1.3 ms more a child. A child also has its write and its close answered by
+daemons that have gone to sleep meanwhile, and loads the library. How those divide the 1.3 ms was not measured on the quiet machine.
+
+Afterwards the threads that copy output were made to begin only once the stages are launched. Each of the seven calls had been answered by way of one of them. That has not been timed.
+
+**Not built.** A warden that is started ahead would hide 4.3 ms, or 5.7 with its namespaces, which could have grown stale. Fixed addresses would spare the relocation twice, and cost a daemon that runs as root its random layout. Neither reaches 10 ms.

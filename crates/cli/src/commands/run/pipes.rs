@@ -38,7 +38,10 @@ pub struct Pipes {
     taken: BTreeMap<(usize, i32), Arc<AtomicU64>>,
     /// How many of the crew's tasks are copying output.
     pub tasks: usize,
-    /// For each of those, the stages' descriptors that lead to it.
+    /// They begin with `stop_lending`. A task that waits for its node reads every answer, and would have to wake
+    /// this thread for each of the calls that launch the stages.
+    unbegun: Vec<Box<dyn FnOnce() -> Result<()> + Send>>,
+    /// For each task, the stages' descriptors that lead to it.
     outlets: Vec<(Vec<i32>, Arc<Copied>)>,
     /// The same with the file of each, until `take_ended_outputs` has it.
     outputs: Vec<(Vec<i32>, Arc<Outlet>, Arc<Copied>)>,
@@ -128,7 +131,8 @@ impl Pipes {
     }
 
     /// The stages have all been launched, so an output ends once they have closed it.
-    pub fn stop_lending(&mut self) {
+    pub fn stop_lending(&mut self, crew: &Crew) {
+        self.unbegun.drain(..).for_each(|task| crew.task(task));
         self.inherited.clear();
     }
 
@@ -156,7 +160,7 @@ impl Pipes {
             Arc::new(Outlet::new(to, crew.fate_announcer(), crew.common_fate_announcer(numbers))?);
         self.outputs.push((numbers.to_vec(), outlet.clone(), copied.clone()));
         let has_labels = !crew.options.buffered_writes;
-        crew.task(move || {
+        self.unbegun.push(Box::new(move || {
             let on_copied = |bytes| {
                 copied.has_begun.store(true, Ordering::SeqCst);
                 copied.add(bytes as u64);
@@ -168,7 +172,7 @@ impl Pipes {
                 (outlet.announce_to_all)(Fate::Closed);
             }
             drained.map(drop)
-        });
+        }));
         self.tasks += 1;
         Ok(writer)
     }
