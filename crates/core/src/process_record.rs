@@ -8,6 +8,7 @@ use crate::id::{ListenerId, ReferenceId};
 use crate::stream::Listener;
 use crate::time::Time;
 use crate::vec_map::VecMap;
+use crate::waiters::Waiters;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Process {
@@ -27,6 +28,8 @@ pub(crate) struct Process {
     /// More than one has read or written.
     #[serde(skip)]
     pub has_threads: bool,
+    #[serde(skip)]
+    pub waiters: Option<Box<Waiters>>,
 }
 
 /// What a descriptor stands for.
@@ -117,6 +120,13 @@ pub(crate) enum Task {
     Opening(Box<Opening>),
 }
 
+impl Task {
+    /// Whether it is looked at again when its process is stirred.
+    pub fn waits(&self) -> bool {
+        matches!(self, Self::Wait(_) | Self::Duplicating(_) | Self::Opening(_))
+    }
+}
+
 /// A call that starts from a name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Opening {
@@ -171,6 +181,17 @@ impl Process {
     /// What it counts for against its account, besides its references.
     pub fn held(&self) -> Held {
         Held::references(self.descriptors.values().filter_map(Description::listener).count() as u64)
+    }
+
+    /// The entries of a call for `Waiters`.
+    pub fn awaited_by(&self, call: CallId) -> impl Iterator<Item = (Option<ReferenceId>, CallId)> {
+        let (interests, awaits_any) = match self.calls.get(call).map(|pending| &pending.task) {
+            Some(Task::Wait(interests)) => (&interests[..], false),
+            task => (&[][..], task.is_some_and(Task::waits)),
+        };
+        let descriptions = interests.iter().filter_map(|it| self.descriptors.get(it.0));
+        let references = descriptions.flat_map(Description::halves).map(Some);
+        references.chain(awaits_any.then_some(None)).map(move |reference| (reference, call))
     }
 
     pub fn is_frozen(&self) -> bool {

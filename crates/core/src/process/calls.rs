@@ -19,6 +19,7 @@ use crate::reference::Reference;
 use crate::stream::{Grant, Item, Lent, Parcel, Want};
 use crate::time::Time;
 use crate::timing::READINESS_PATIENCE;
+use crate::waiters::CALLS_WITHOUT_INDEX_MAX;
 
 /// One process, with all that its calls can touch.
 pub(super) struct Calls<'a> {
@@ -63,6 +64,10 @@ impl Calls<'_> {
                 }
                 let deadline = timeout.map(|timeout| (made + timeout, timeout.is_zero()));
                 self.process.calls.insert(id, Pending { task, deadline, expiry: None });
+                let calls = self.process.calls.len();
+                let mut waiters = self.process.waiters.take().filter(|it| !it.is_outdated(calls));
+                waiters.iter_mut().for_each(|it| it.add(self.process.awaited_by(id)));
+                self.process.waiters = waiters;
                 self.pursue(id);
                 self.arm(id);
             }
@@ -143,11 +148,25 @@ impl Calls<'_> {
     }
 
     pub fn on_stirred(&mut self) {
-        let waits =
-            |task: &Task| matches!(task, Task::Wait(_) | Task::Duplicating(_) | Task::Opening(_));
-        for call in self.calls_where(waits) {
+        for call in self.calls_where(Task::waits) {
             self.pursue(call);
         }
+    }
+
+    /// The same, if only these references have changed.
+    pub fn on_changed(&mut self, references: &[ReferenceId]) {
+        let process = &mut *self.process;
+        let waiters = process.waiters.take();
+        if references.is_empty() || process.calls.len() <= CALLS_WITHOUT_INDEX_MAX {
+            return self.on_stirred();
+        }
+        let mut waiters = waiters.unwrap_or_else(|| {
+            Box::new(process.calls.iter().flat_map(|(call, _)| process.awaited_by(call)).collect())
+        });
+        let is_waiting = |call| process.calls.get(call).is_some_and(|it| it.task.waits());
+        let calls = waiters.of(references, is_waiting);
+        process.waiters = Some(waiters);
+        calls.into_iter().for_each(|call| self.pursue(call));
     }
 
     pub fn expire(&mut self, call: CallId, error: CallError) {
@@ -666,9 +685,9 @@ impl Calls<'_> {
             .descriptors
             .get_mut(descriptor)
             .and_then(|found| found.take_half(direction));
-        let remaining =
-            self.close_reference(half.ok_or(CallError::BadDescriptor(descriptor))?, Some(call));
-        self.on_stirred();
+        let half = half.ok_or(CallError::BadDescriptor(descriptor))?;
+        let remaining = self.close_reference(half, Some(call));
+        self.on_changed(&[half]);
         Ok(Started::Pending(Task::Closing { remaining, error: None }))
     }
 
@@ -684,7 +703,10 @@ impl Calls<'_> {
             .collect();
         let remaining =
             closed.iter().map(|description| self.release(description, Some(call))).sum();
-        self.on_stirred();
+        match &closed[..] {
+            [only] => self.on_changed(&Vec::from_iter(only.halves())),
+            _ => self.on_stirred(),
+        }
         Started::Pending(Task::Closing { remaining, error: None })
     }
 
@@ -700,9 +722,7 @@ impl Calls<'_> {
 
     fn exit(&mut self, call: CallId) -> Started {
         self.process.exit = Some(Box::new(Exit { call, error: None }));
-        for other in self.calls_where(|task| {
-            matches!(task, Task::Wait(_) | Task::Opening(_) | Task::Duplicating(_))
-        }) {
+        for other in self.calls_where(Task::waits) {
             self.abandon_opening(other);
             self.complete(other, Err(CallError::Cancelled));
         }

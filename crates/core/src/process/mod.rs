@@ -97,8 +97,10 @@ impl Processes {
     }
 
     pub fn on_stirred(&mut self, cx: &mut Context, process: ProcessId) {
-        cx.stirred.remove(&process);
-        self.with(cx, process, |calls| calls.on_stirred());
+        match cx.stirred.remove(&process).flatten() {
+            Some(changed) => self.with(cx, process, |calls| calls.on_changed(&changed)),
+            None => self.with(cx, process, |calls| calls.on_stirred()),
+        }
     }
 
     pub fn on_kept_out(&mut self, cx: &mut Context, write: KeptOut) {
@@ -325,6 +327,7 @@ impl Processes {
                 self.shared.deadlines.remove(&(deadline, Caller { process: id, call }));
             }
         }
+        process.waiters = None;
         process.rebase(cx.now, Time::ZERO);
         Some(*process)
     }

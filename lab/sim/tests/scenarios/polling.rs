@@ -112,3 +112,45 @@ fn a_salvage_waits_for_a_reader_that_has_left_the_dead_holders_node() {
     assert!(matches!(found, Ok(Reply::SetAside { .. })), "{found:?}");
     s.finish();
 }
+
+/// Such a process looks only at the waits on the references that have changed.
+#[test]
+fn each_of_many_waits_ends_for_its_own_socket_alone() {
+    let mut s = Scenario::new(3);
+    let server = s.spawn(0);
+    let (mut ours, mut theirs, mut waits) = (Vec::new(), Vec::new(), Vec::new());
+    let wait = |s: &mut Scenario, end: End| {
+        s.start(server, Request::Wait(vec![(end.descriptor, Interest::Readable)]))
+    };
+    for _ in 0..30 {
+        let Ok(Reply::Pair(one, other)) = s.call(server, Request::SocketPair(Framing::Bytes))
+        else {
+            panic!("no sockets")
+        };
+        let [one, other] =
+            [one, other].map(|it| End { process: server, descriptor: it.descriptor });
+        theirs.push(s.hand_over(other, 1));
+        waits.push(wait(&mut s, one));
+        ours.push(one);
+    }
+    let is_ready = |end: End| Ok(Reply::Ready(vec![(end.descriptor, Interest::Readable)]));
+    // So many waits come and go that the index is built anew several times.
+    for turn in 0..300 {
+        let at = turn * 7 % 30;
+        s.write(theirs[at], 8).unwrap();
+        assert_eq!(s.within(PROMPT, waits[at]), is_ready(ours[at]));
+        assert_eq!(s.read(ours[at], 64), Ok(8));
+        waits[at] = wait(&mut s, ours[at]);
+        if turn == 200 {
+            assert_eq!(s.move_to(server, 2), MoveOutcome::Completed);
+        }
+    }
+    s.close(ours[0]).unwrap();
+    assert_eq!(s.within(PROMPT, waits[0]), Err(CallError::Cancelled));
+    s.call(server, Request::Shutdown(ours[1].descriptor, Direction::Read)).unwrap();
+    assert_eq!(s.within(PROMPT, waits[1]), is_ready(ours[1]));
+    s.close(theirs[2]).unwrap();
+    assert_eq!(s.within(PROMPT, waits[2]), is_ready(ours[2]));
+    waits[3..].iter().for_each(|&wait| assert_eq!(s.poll(wait), None));
+    s.finish();
+}
