@@ -71,8 +71,8 @@ In seed 7700085 a FIFO's only reader lay in one of its own messages. It now swap
 
 ## Sweeps
 
-Of 6,000 fresh seeds, half under a longer `give-up`, 7 failed before these changes and 7 after the first of them. Of another 6,000, 8 failed with the receipts' change, all under a longer `give-up`. None of those is a lost, repeated or misrouted byte.
-One that was traced, 5008810185, is a read that waits 2 s for each of several idle borrowers in turn. Two of the checks' own seeds now fail, and are pinned.
+Of 6,000 fresh seeds, half under a longer `give-up`, 7 failed before these changes and 7 after the first of them. Of another 6,000, 8 failed with the receipts' change, and 3 of 4,800 with the index of waits, all under a longer `give-up`. None of those is a lost, repeated or misrouted byte.
+One that was traced, 5008810185, is a read that waits 2 s for each of several idle borrowers in turn. In 32008830015 a connect never ends, though the desks say that they know of no sharer; its process has too few calls for the index. Two of the checks' own seeds now fail, and are pinned.
 
 ## What failed
 
