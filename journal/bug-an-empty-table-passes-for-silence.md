@@ -75,7 +75,7 @@ No weight would have helped in these runs, where the rivals were other nodes in 
 
 Silence now counts only where somebody was listening and asking. There are two rules, and the datagrams are unchanged.
 
-- **Witnesses that do not keep up say nothing.** A node is *uninformed* when more than six of its peers are stale, some answer has lately taken 600 ms, in the network or in a socket, and either most members are unheard or a missed peer has turned out to live.
+- **Witnesses that do not keep up say nothing.** A node is *uninformed* when more than six of its peers are stale, some answer has lately taken 600 ms, in the network or in a socket, and either most members are unheard or a missed peer has turned out to live while something waited as long for a core.
   Until 2.6 s after that it gives nobody up for silence, sends one probe a second, and reports `Unreachable` as ever. A node that is cut off with its own witness gets no slow answer, so its verdicts are on time.
 - **Nobody is given up unasked.** A late node sends its last probes too, unless it is uninformed, and a peer that the budget has passed over has a second to answer.
 
@@ -94,8 +94,22 @@ Dropping old tables looked like a bound on the backlog. But it turned late news 
 
 The same 6 of 10,000 fresh runs of the contract fail before and after, since few of them have seven peers.
 
+**The last row went too far.** Behind a full queue some peer is always missed, so the dead were kept too. `cargo xtask mesh-overload` did not check that, and now does. A peer that turns up now counts only beside a wait for a core: an answer that its sender held for 600 ms, or this node's own sending.
+
+| a loaded cluster loses a zone; last loss and deepest queue, in s | 480 nodes | 120 nodes, with 100 peers each |
+| --- | --: | --: |
+| Without these rules | 4.5 and 3.4, in [an earlier run](two-verdicts-in-the-mesh.md) | 13 and 19 |
+| The last row above | 23 and 3.1 | never, and the queue stays full |
+| Now | 4.6 and 3.1 | 21 and 18 |
+
+The three cases of slow sending still have no false loss. The shared core has 21 again: that model delays a datagram before its arrival is stamped, so its wait looks like the network's.
+
+100 real nodes on two cores, with 100 writes a second, were each stopped by a signal for up to 2.5 s, and let run for 0.1 s, again and again for 25 s. The old and the new ran side by side, once, before that last narrowing. 2,037 writes failed before, and none after.
+The checker was not told of the stops, so it held the reports of `Unreachable` against both.
+
 What remains:
 
 - A side of a partition whose own answers stay slow reports its lost peers in time, and gives them up only when the answers are quick again.
-- Where every thread waits up to 2 or 3 s for each 20 ms of a core, 0 to 10 peers are given up, in runs whose first such loss comes 5 s after the onset.
+- Where every simulated thread waits up to 3 s for each 20 ms of a core, 7 of 5,800 watched peers are given up. With 2 s none is.
+- Nodes that all stand still for longer than `give-up` still lose each other, as told above.
 - Witnesses that alone drop to 120 ms a datagram, from one moment to the next, are given up by the hundred. Nobody hears them, and they answer no probe for 2.6 s.

@@ -81,5 +81,6 @@ pub fn overload() -> Result<()> {
     let report = run_zone_loss(1, 8, 480, 100)?;
     print_line(&format!("480 loaded nodes that lose a zone of eight: {report:?}"));
     ensure!(report.false_losses == 0, "a living node was given up");
+    ensure!(report.last_true_loss <= 5_000 * MS, "a dead node was given up late");
     Ok(())
 }

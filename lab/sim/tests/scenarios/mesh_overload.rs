@@ -212,3 +212,19 @@ fn a_swamped_node_that_is_cut_off_with_a_few_others_loses_the_rest_in_time() {
     swamp(&mut m, centre, 5 * SECOND);
     assert!(m.machines().all(|it| has_lost(&m, centre, it) != few.contains(&it)));
 }
+
+/// One peer keeps being missed and turning up again, as some always are behind a full queue.
+#[test]
+fn a_slow_network_does_not_keep_the_dead_for_the_sake_of_a_peer_that_comes_and_goes() {
+    let (mut m, centre) = star(60);
+    let (fickle, dead) = (others(&m)[0], others(&m)[1..11].to_vec());
+    m.strike(Fault::Slow(centre, Impairment { delay: 350 * MS, ..Impairment::default() }));
+    for turn in 0..3 {
+        let cut = m.strike(confine(&m, fickle, &[], Traffic::All));
+        run(&mut m, 2 * SECOND);
+        m.heal(cut);
+        run(&mut m, SECOND);
+        dead.iter().filter(|_| turn == 0).for_each(|&it| _ = m.strike(Fault::PowerLoss(it)));
+    }
+    assert!(dead.iter().all(|&it| has_lost(&m, centre, it)), "the loss came late");
+}
