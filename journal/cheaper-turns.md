@@ -3,6 +3,8 @@
 At Tessel's peak the nodes wanted more than 32 cores, and writes that met a move waited for tens of seconds. A profile was flat, since a
 node that wakes finds its code and data cold. The target of 5 ms is **missed**: the wait was still 33 s on the host below.
 
+[Later work](the-peak-fits.md) brought it to 7 to 9 ms, and adopted AWS-LC.
+
 ## Each change
 
 These gains are a prototype's, on c7121f03. Each commit ran beside its parent on the same cores, mostly without LTO. Two copies of one
