@@ -3,6 +3,7 @@
 //! Data goes to stdout and everything else to stderr. The exit code is 0 for success, 1 for failure
 //! and 2 for wrong usage; `run` exits as a shell does.
 
+mod allocation;
 mod commands;
 mod crew;
 mod forecast;
@@ -22,6 +23,7 @@ mod shown_id;
 mod stderr;
 mod survey;
 mod switchboard;
+mod usage;
 mod users;
 mod web;
 

@@ -151,6 +151,8 @@ pub struct StageSummary {
     pub has_ended: bool,
     /// The first reason why its result is not to be trusted.
     pub failure: Option<String>,
+    /// See [`driftline_stage::Report::Evicted`].
+    pub eviction: Option<String>,
     pub(crate) group_signals: Received,
     pub activity: Activity,
     /// See `Report::LeftFiles`.

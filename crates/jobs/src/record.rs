@@ -88,6 +88,7 @@ impl Record {
                 stage.has_begun |= frozen.is_some();
             }
             Ok(Report::GroupSignal(signal)) => _ = stage.group_signals.note(signal),
+            Ok(Report::Evicted(why)) => stage.eviction = Some(why),
             Ok(Report::Begun) => stage.has_begun = true,
             Ok(Report::Lingers) => stage.lingers = true,
             Ok(Report::StoppedLingering) => stage.lingers = false,

@@ -16,6 +16,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::allocation::NodeSet;
 use crate::load::Used;
 use crate::memory;
 
@@ -58,13 +59,15 @@ pub struct Consumption {
 }
 
 /// A busy program that nothing is known to keep on its node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Candidate {
     pub id: ProcessId,
     pub consumption: Consumption,
     /// Since it was first seen on this node.
     pub stay: Duration,
     pub moves: u32,
+    /// Those on which it may run.
+    pub nodes: NodeSet,
 }
 
 impl NodeLoad {

@@ -61,6 +61,11 @@ pub fn available_bytes() -> io::Result<u64> {
     Ok(own_cgroups().fold(of_the_machine("MemAvailable:")?, within))
 }
 
+/// The room in one cgroup of either version, or `bytes` if that is less.
+pub(crate) fn room_in(cgroup: &Path, bytes: u64) -> u64 {
+    [UNIFIED, LEGACY].iter().find_map(|it| it.room_below(bytes, cgroup)).unwrap_or(bytes)
+}
+
 impl Accounts {
     /// The room in `cgroup`, if that is less than `bytes`.
     fn room_below(&self, bytes: u64, cgroup: &Path) -> Option<u64> {

@@ -314,8 +314,12 @@ impl Leader {
         self.churn_at = (self.churn_at + period).max(Instant::now());
         cx.set_timer(CHURN_TIMER, self.churn_at);
         if let Some(roster) = info.services.roster()
-            && let Some((socket, to)) =
-                self.worker_pool.next_move(&roster, cx.node().id, &mut self.placement)
+            && let Some((socket, to)) = self.worker_pool.next_move(
+                &info.definition.spec,
+                &roster,
+                cx.node().id,
+                &mut self.placement,
+            )
         {
             self.send(cx, socket, &ToWorker::Move(to));
         }

@@ -203,10 +203,10 @@ impl WorkerPool {
         let counts = self.counts();
         let rank =
             |it: &Identity| (counts.get(&it.id).copied(), it.id == leader, spec.needs(&it.name));
-        let open = || roster.iter().filter(|it| it.duty == driftline_core::Duty::Open);
+        let allowed = || roster.iter().filter(|it| spec.nodes.allows(&it.name));
         // If all have failed lately, the fault is more likely the program's than theirs.
-        let any = || Placement::new(self.last_number).choose(open(), rank);
-        placement.choose(roster.iter(), rank).or_else(any).unwrap_or(leader)
+        let any = || Placement::new(self.last_number).choose(allowed(), rank);
+        placement.choose(allowed(), rank).or_else(any).unwrap_or(leader)
     }
 
     /// A worker too many: first those that are not ready, then the newest on the most crowded node.
@@ -223,6 +223,7 @@ impl WorkerPool {
     /// that is frozen again at once never gets anything done.
     pub fn next_move(
         &mut self,
+        spec: &Spec,
         roster: &[Identity],
         leader: NodeId,
         placement: &mut Placement,
@@ -234,7 +235,7 @@ impl WorkerPool {
         let idle: Vec<_> = idle.map(|(&socket, it)| (socket, it.node)).collect();
         let &(socket, from) = idle.get(placement.draw() as usize % idle.len().max(1))?;
         let counts = self.counts();
-        let others = roster.iter().filter(|it| it.id != from);
+        let others = roster.iter().filter(|it| it.id != from && spec.nodes.allows(&it.name));
         let target =
             placement.choose(others, |it| (it.id == leader, counts.get(&it.id).copied()))?;
         self.workers.get_mut(&socket)?.moving = Some(now);

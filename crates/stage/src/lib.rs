@@ -30,6 +30,7 @@ pub use protocol::plan::{
     StdinFile, UnixPath, UnknownPids, Want, fatal_signal,
 };
 pub use protocol::tmpdir::{TEMPORARY_PLACES, Tmpdir};
+pub use protocol::usage::Usage;
 pub use protocol::view::View;
 pub use protocol::{copying, group_signals, numbered};
 pub use supervisor::attend;

@@ -11,6 +11,7 @@ use signal_hook::consts::SIGPIPE;
 use super::run;
 use crate::jobs::{Jobs, Outcome, Printer};
 use crate::output;
+use crate::usage::{self, Destination, StageUsage};
 
 /// Print a job's unread output until the job ends, and exit with its status
 ///
@@ -22,6 +23,8 @@ use crate::output;
 pub struct Attach {
     /// As `run --detach` has printed it
     job: JobId,
+    #[command(flatten)]
+    report: usage::Flag,
 }
 
 /// Wait until a job has ended, and exit with its status
@@ -33,6 +36,8 @@ pub struct Attach {
 pub struct Wait {
     /// As `run --detach` has printed it
     job: JobId,
+    #[command(flatten)]
+    report: usage::Flag,
 }
 
 impl Attach {
@@ -41,6 +46,7 @@ impl Attach {
     }
 
     fn copy_output(&self, jobs: &mut Jobs) -> Result<Option<u8>> {
+        let report = self.report.open()?;
         let offsets = jobs.ask(self.job, Query::Status)?.outputs.map(|it| it.offset);
         if offsets[0] > 0 {
             output::warning(format_args!(
@@ -61,7 +67,7 @@ impl Attach {
             match printer.print(&answer.outputs) {
                 Err(error) => break error,
                 Ok(()) if has_bytes(&answer) => {}
-                Ok(()) => return Ok(Outcome::of(&answer).map(Outcome::report)),
+                Ok(()) => return Ok(conclude(&answer, report)),
             }
         };
         // If this fails, the next `attach` says which bytes may come again.
@@ -76,7 +82,11 @@ impl Attach {
 
 impl Wait {
     pub fn run(self, dir: &ClusterDir) -> ! {
-        let (job, mut has_warned) = (self.job, false);
+        run::exit(self.wait(dir))
+    }
+
+    fn wait(self, dir: &ClusterDir) -> Result<Option<u8>> {
+        let (job, mut has_warned, report) = (self.job, false, self.report.open()?);
         let answer = Jobs::new(dir).ask_until(job, Query::Status, |answer| {
             if answer.is_full && !answer.has_exited() && !std::mem::replace(&mut has_warned, true) {
                 output::warning(format_args!(
@@ -86,6 +96,11 @@ impl Wait {
             }
             answer.has_exited()
         });
-        run::exit(answer.map(|it| Outcome::of(&it).map(Outcome::report)))
+        Ok(conclude(&answer?, report))
     }
+}
+
+fn conclude(job: &Answer, report: Option<Destination>) -> Option<u8> {
+    report.iter().for_each(|it| it.write(&StageUsage::of_job(job)));
+    Outcome::of(job).map(Outcome::report)
 }

@@ -17,6 +17,7 @@ use crate::output;
 use crate::survey::{self, TIMEOUT};
 
 const PROGRESS_GAP: Duration = Duration::from_secs(1);
+const DEADLINE_MAX: Duration = Duration::from_secs(366 * 24 * 3600);
 
 /// Hand over all that a node has, so that it can be switched off and nothing be harmed
 ///
@@ -27,6 +28,7 @@ const PROGRESS_GAP: Duration = Duration::from_secs(1);
 #[command(after_help = "Examples:
   driftline drain n3 --dry-run
   driftline drain n3 --timeout 90s
+  driftline drain n3 --deadline 1h --grace 5m
   driftline drain n3 n7 --close-doors")]
 pub struct Drain {
     /// Say what would move and what would stay. Each move is tried and then called off, which pauses
@@ -34,7 +36,7 @@ pub struct Drain {
     // It finds what would hold a drain up, and moves nothing; nothing was measured. Off, since it
     // drains nothing. Turn it on ahead of planned maintenance. See
     // `journal/trust-between-users.md`.
-    #[arg(long)]
+    #[arg(long, conflicts_with = "deadline")]
     dry_run: bool,
     #[command(flatten)]
     plan: Plan,
@@ -57,7 +59,13 @@ struct Plan {
     /// As `driftline nodes` names them
     #[arg(required = true, value_name = "NODE")]
     nodes: Vec<String>,
-    /// How long to wait for the drain to end
+    /// End the stages that have not been able to move by then. Their lines and jobs get the status 122
+    #[arg(long, value_name = "TIME", value_parser = deadline)]
+    deadline: Option<Duration>,
+    /// How long before the deadline those stages are warned, by SIGTERM
+    #[arg(long, default_value = "30s", value_name = "TIME", requires = "deadline", value_parser = humantime::parse_duration)]
+    grace: Duration,
+    /// How long to wait for the drain to end, after any deadline
     #[arg(long, default_value = "5m", value_name = "TIME", value_parser = humantime::parse_duration)]
     timeout: Duration,
     /// Close its doors for good, and wait for the TCP connections that are open at them
@@ -104,6 +112,9 @@ impl Plan {
         }
         for subject in subjects.iter_mut() {
             subject.ask(Request::Drain { close_doors: self.close_doors })?;
+            if let Some(time) = self.deadline {
+                subject.ask(Request::DrainWithin { time, grace: self.grace })?;
+            }
         }
         let failure = self.follow(subjects, began)?;
         if failure.is_none() {
@@ -130,8 +141,9 @@ impl Plan {
             if let Some(why) = subjects.iter().find_map(hopeless) {
                 return Ok(Some(why));
             }
-            if began.elapsed() >= self.timeout {
-                let timeout = humantime::format_duration(self.timeout);
+            let timeout = self.timeout.saturating_add(self.deadline.unwrap_or_default());
+            if began.elapsed() >= timeout {
+                let timeout = humantime::format_duration(timeout);
                 return Ok(Some(format!("not drained after {timeout}")));
             }
             if Instant::now() >= next_word {
@@ -164,6 +176,12 @@ impl Plan {
         }
         subjects.iter().map(text).try_for_each(output::line)
     }
+}
+
+fn deadline(text: &str) -> Result<Duration> {
+    let time = humantime::parse_duration(text)?;
+    anyhow::ensure!(time <= DEADLINE_MAX, "a deadline is within a year");
+    Ok(time)
 }
 
 /// The machine that is switched off next could be the other one.

@@ -12,6 +12,7 @@ use crate::jobs::{self, Jobs, Outcome};
 use crate::options::Listing;
 use crate::output::{self, Row};
 use crate::survey;
+use crate::usage::StageUsage;
 
 /// List your jobs, which `run --detach` has started; or cancel or remove some
 #[derive(clap::Args)]
@@ -59,6 +60,9 @@ struct Shown {
     copies: Vec<String>,
     command: String,
     errors: Vec<String>,
+    /// Why stages cannot move.
+    pinned: Vec<String>,
+    stages: Vec<StageUsage>,
 }
 
 impl Args {
@@ -75,7 +79,12 @@ impl Args {
                 jobs.remove(id, force)
             }),
             None => {
-                let mut all = Vec::from_iter(jobs::list(dir)?.into_iter().map(Shown::new));
+                let (all, mut pins) = jobs::list(dir)?;
+                let show = |job: (JobId, _)| Shown {
+                    pinned: pins.remove(&job.0).unwrap_or_default(),
+                    ..Shown::new(job)
+                };
+                let mut all = Vec::from_iter(all.into_iter().map(show));
                 all.sort_by(|one, other| one.started.cmp(&other.started));
                 self.listing.print(&all)
             }
@@ -134,6 +143,8 @@ impl Shown {
             status: outcome.as_ref().map(|it| it.status),
             started: Some(humantime::format_rfc3339_seconds(job.description.started).to_string()),
             unread_bytes: Some(job.outputs.iter().map(|it| it.unread).sum()),
+            pinned: Vec::new(),
+            stages: StageUsage::of_job(&job),
             copies: job.copies,
             command: job.description.stages.join(" | "),
             errors: outcome.iter().flat_map(|it| &it.errors).map(ToString::to_string).collect(),
@@ -152,7 +163,7 @@ impl Row for Shown {
             output::or_dash(self.started.as_ref()),
             output::or_dash(self.unread_bytes.map(output::size)),
             self.copies.join(","),
-            self.command.replace(char::is_control, " "),
+            self.pinned.iter().fold(self.command.clone(), |all, it| format!("{all}  # {it}")),
         ]
     }
 }

@@ -158,6 +158,7 @@ impl Args {
     }
 
     fn spec(&self, dir: &ClusterDir, program: PathBuf) -> Result<Spec> {
+        let grant = self.options.allocation.resolve(dir, self.detach)?;
         let mut homes = homes(dir)?;
         let doors = place_doors(dir, &self.listen, &homes)?;
         let has_door = |home: &String| doors.iter().any(|door| door.node == *home);
@@ -172,6 +173,7 @@ impl Args {
         let input = self.port.map_or(Input::Listener, |port| Input::Server { port });
         let mut plan = self.options.plan(program.into(), self.command[1..].to_vec(), input)?;
         plan.needs_declared_directory = true;
+        grant.apply(&mut plan);
         let command = self.command.join(" ".as_ref());
         super::run::temporary::arrange_for_worker(&mut plan, self.options.tmp, &command)?;
         Ok(Spec {
@@ -183,6 +185,7 @@ impl Args {
             is_tied: !self.detach,
             churn: self.options.churn.map_or(0, u32::from),
             heirs,
+            nodes: grant.allocation.nodes,
         })
     }
 }

@@ -9,6 +9,7 @@ use driftline_stage::Order;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::Member;
+use crate::allocation::Grant;
 
 pub(super) struct Churn {
     /// The time between moves, and when the next is due.
@@ -27,7 +28,7 @@ impl Churn {
 
     /// Orders a move if one is due. It is skipped if every member is moving or has only just moved,
     /// since a program that is frozen again at once never gets anything done.
-    pub fn stir(&mut self, node: &Node, members: &mut [Member]) {
+    pub fn stir(&mut self, node: &Node, grant: &Grant, members: &mut [Member]) {
         let now = Instant::now();
         let Some((period, due)) = self.pace.as_mut().filter(|(_, due)| *due <= now) else { return };
         *due = (*due + *period).max(now);
@@ -40,7 +41,7 @@ impl Churn {
         let mut nodes: Vec<_> = node.nodes().into_iter().flatten().map(NodeId).collect();
         let home = nodes.first().copied();
         nodes.shuffle(&mut rand::rng());
-        nodes.retain(|&node| node != member.node);
+        nodes.retain(|&node| node != member.node && grant.allows(node));
         // As at the start: a node for each member, and this command's own only if it must be.
         if let Some(&target) =
             nodes.iter().min_by_key(|&it| (Some(*it) == home, taken.contains(it)))

@@ -2,6 +2,7 @@
 //!
 //! This command is one Driftline process, and its stages die with it.
 
+mod accounting;
 mod caller;
 mod churn;
 mod failover;
@@ -47,9 +48,11 @@ pub use self::places::{Place, Places};
 pub use self::portable::Portable;
 use self::silence::Silences;
 pub use self::sockets::{Found, LOOK_EVERY, Sockets};
+use crate::allocation::{self, Grant};
 use crate::commands::run::temporary;
 use crate::output;
 use crate::placement::Inquiry;
+use crate::usage::{Destination, StageUsage};
 
 /// The signals by which a user ends a command.
 pub const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
@@ -104,6 +107,8 @@ pub struct Options {
     /// Say on stderr where each program starts, and each move
     #[arg(short, long)]
     pub verbose: bool,
+    #[command(flatten)]
+    pub allocation: allocation::Flags,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -158,6 +163,11 @@ pub struct Crew {
     has_told_of_slow_writes: bool,
     /// One has gone without a word, as when its node dies.
     pub has_lost_member: bool,
+    /// See [`Report::Evicted`].
+    pub has_evicted_member: bool,
+    pub grant: Grant,
+    /// Until it has been written.
+    pub report: Option<Destination>,
     post: Sender<Event>,
     events: Receiver<Event>,
     probe: Probe,
@@ -180,6 +190,8 @@ struct Member {
     /// When it will have run for as long as its last move stopped it.
     rested: Instant,
     group_signals: Received,
+    /// Once its first process has ended.
+    usage: Option<StageUsage>,
 }
 
 enum Event {
@@ -258,6 +270,9 @@ impl Crew {
             refusals,
             has_told_of_slow_writes: false,
             has_lost_member: false,
+            has_evicted_member: false,
+            grant: Grant::default(),
+            report: None,
             post,
             events,
             probe: Probe::new(),
@@ -305,11 +320,18 @@ impl Crew {
     pub fn places(&self, count: usize, loads: Inquiry) -> Result<Vec<NodeId>> {
         let mut nodes: Vec<_> = self.home.node.nodes()?.into_iter().map(NodeId).collect();
         let own = nodes[0];
+        nodes.retain(|&it| it == own || self.grant.allows(it));
         if nodes.iter().any(|it| !self.avoided.contains(it)) {
             nodes.retain(|it| *it == own || !self.avoided.contains(it));
         }
         let has_enough = nodes.len() > if self.avoided.is_empty() { count } else { 1 };
-        let spare = usize::from(has_enough || !self.home.takes_new_work()?);
+        let spare =
+            usize::from(has_enough || !self.grant.allows(own) || !self.home.takes_new_work()?);
+        let allowed = &self.grant.allocation.nodes;
+        ensure!(
+            nodes.len() > spare || !allowed.is_bound(),
+            "it may run on {allowed}, and none of those is open; `driftline nodes` shows why"
+        );
         ensure!(nodes.len() > spare, "every node is cordoned; `driftline uncordon` one");
         nodes.get_mut(1..).unwrap_or_default().shuffle(&mut rand::rng());
         if nodes.len() > count + 1 {
@@ -340,6 +362,7 @@ impl Crew {
             moving: None,
             rested: Instant::now(),
             group_signals: Received::default(),
+            usage: None,
         };
         self.members.push(member);
         thread::spawn(move || {
@@ -447,7 +470,7 @@ impl Crew {
 
     /// May return sooner, with nothing.
     fn next_within(&mut self, timeout: Duration) -> Option<News> {
-        self.churn.stir(&self.home.node, &mut self.members);
+        self.churn.stir(&self.home.node, &self.grant, &mut self.members);
         let timeout = timeout.min(self.churn.time_left());
         match self.events.recv_timeout(timeout).ok()? {
             Event::News(news) => Some(news),
@@ -549,7 +572,14 @@ impl Crew {
                 Report::Alive | Report::Begun | Report::Lingers | Report::StoppedLingering,
             )) => return None,
             Ok(Some(Report::Activity(activity))) => return Some(News::Activity(index, activity)),
-            Ok(Some(Report::Outlived(it))) => return Some(News::Outlived(index, it)),
+            Ok(Some(Report::Evicted(why))) => {
+                self.on_evicted(index, &why);
+                return Some(News::Loss);
+            }
+            Ok(Some(Report::Outlived(it))) => {
+                self.account_for(index, Some(&it));
+                return Some(News::Outlived(index, it));
+            }
             Ok(Some(Report::Exited(it))) => exit = Some(it),
             Ok(Some(Report::Failed(why))) => complain(format!("{who} on {at}: {why}")),
             Err(error) if error.cause() == driftline_client::Cause::Disconnected => {
@@ -564,6 +594,7 @@ impl Crew {
             _ => complain(format!("{who} was lost on node {at}")),
         }
         member.line = None;
+        self.account_for(index, exit.as_ref());
         self.relay_group_signals();
         Some(News::Ended(index, exit))
     }

@@ -17,8 +17,11 @@ use crate::survey::{self, TIMEOUT};
 /// Each takes a connection of the user's quota.
 const ASKED_AT_ONCE: usize = 8;
 
+/// For each job, its stages that cannot move, as sentences.
+pub type Pins = BTreeMap<JobId, Vec<String>>;
+
 /// A job that has given no answer has none.
-pub fn list(dir: &ClusterDir) -> Result<BTreeMap<JobId, Option<Answer>>> {
+pub fn list(dir: &ClusterDir) -> Result<(BTreeMap<JobId, Option<Answer>>, Pins)> {
     let nodes = survey::names(&survey::members(dir, &[])?);
     let (found, unasked) = mpsc::channel();
     let (unasked, shared_node) = (Mutex::new((unasked, BTreeSet::new())), OnceLock::new());
@@ -34,11 +37,22 @@ pub fn list(dir: &ClusterDir) -> Result<BTreeMap<JobId, Option<Answer>>> {
         let askers = [(); ASKED_AT_ONCE]
             .map(|()| scope.spawn(|| Vec::from_iter(std::iter::from_fn(next).map(look))));
         let asked = dir.visit(nodes, move |client| {
-            ids_on(client).map(|ids| ids.into_iter().for_each(|id| _ = found.send(id)))
+            let mut all = client.processes(TIMEOUT)?;
+            all.iter().filter_map(own_job).for_each(|id| _ = found.send(id));
+            all.retain(|it| it.pin.is_some());
+            Ok(all)
         });
         let jobs = askers.into_iter().flat_map(|it| it.join().expect("no asker panics"));
         (survey::answered(asked), BTreeMap::from_iter(jobs))
     });
+    let mut pins = Pins::new();
+    for (node, it) in answered.iter().flat_map(|(node, all)| all.iter().map(move |it| (node, it))) {
+        if let Some((id, pin)) = own_job(it).zip(it.pin.as_ref()) {
+            pins.entry(id)
+                .or_default()
+                .push(format!("`{}` cannot leave {node}: {}", it.command, pin.reason));
+        }
+    }
     if let Some(Err(error)) = shared_node.get() {
         crate::output::warning(format_args!("no job could be asked: {error:#}"));
     }
@@ -50,7 +64,7 @@ pub fn list(dir: &ClusterDir) -> Result<BTreeMap<JobId, Option<Answer>>> {
         jobs.retain(|id, answer| answer.is_some() || left.contains(id));
     }
     jobs.retain(|_, answer| answer.as_ref().is_none_or(|it| it.tombstones == 0));
-    Ok(jobs)
+    Ok((jobs, pins))
 }
 
 fn ids_on(node: &mut Client) -> Result<Vec<JobId>, driftline_node::control::ClientError> {

@@ -4,8 +4,8 @@ use anyhow::{Error, anyhow};
 use driftline_jobs::{Answer, Description, StageSummary};
 use driftline_stage::View;
 
-use crate::commands::run::{OUR_FAILURE, named_files, pipefail};
-use crate::output;
+use crate::commands::run::{EVICTED, OUR_FAILURE, eviction_error, named_files, pipefail};
+use crate::{output, usage};
 
 pub struct Outcome {
     pub status: u8,
@@ -24,6 +24,9 @@ impl Outcome {
         for ((stage, title), number) in answer.stages.iter().zip(titles).zip(1..) {
             let (who, at) =
                 (format!("stage {number} (`{title}`)"), stage.node.as_deref().unwrap_or("unknown"));
+            errors.extend(
+                stage.eviction.iter().map(|why| eviction_error(&format!("{who} on {at}"), why)),
+            );
             match (&stage.exit, &stage.failure) {
                 (None, None) => {
                     errors.push(anyhow!("{who} was lost on node {at}; run the job again"))
@@ -33,6 +36,9 @@ impl Outcome {
             }
             let (who, denials) = (format!("{who} on {at}"), &stage.activity.denials);
             warnings.extend(stage.left_files.iter().map(|it| format!("{who}: {it}")));
+            warnings.extend(
+                stage.exit.iter().filter_map(usage::memory_kills).map(|it| format!("{who}: {it}")),
+            );
             errors.extend(named_files::check_met(&who, &stage.activity).err());
             if is_callers_machine {
                 let checked = named_files::check_unmissed(&who, denials);
@@ -50,11 +56,9 @@ impl Outcome {
         }
         let exits = answer.stages.iter().map(|it| it.exit.as_ref());
         let status = pipefail(exits, !errors.is_empty(), *feeds_a_fifo);
-        Some(Self {
-            status: status.filter(|_| !has_diverged && !is_cut_short).unwrap_or(OUR_FAILURE),
-            errors,
-            warnings,
-        })
+        let status = status.filter(|_| !has_diverged && !is_cut_short).unwrap_or(OUR_FAILURE);
+        let is_evicted = answer.stages.iter().any(|it| it.eviction.is_some());
+        Some(Self { status: if is_evicted { EVICTED } else { status }, errors, warnings })
     }
 
     pub fn report(self) -> u8 {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use driftline_core::Duty;
-use driftline_node::control::{Client, ClientError, Info, NodeUsage};
+use driftline_node::control::{Client, ClientError, Info, NodeUsage, PinCause};
 use driftline_node::demand::NodeLoad;
 
 use super::Reading;
@@ -128,6 +128,13 @@ fn metrics(info: &Info, usage: &NodeUsage) -> Exposition {
     all.family("program_arrivals_total", help, "way", ways);
     all.one("cpu_seconds_total", "The daemon's own CPU time.", seconds(cost.cpu_us.total));
     add_load(&mut all, &usage.load);
+    let pinned = PinCause::ALL.map(PinCause::name).into_iter().zip(host.pinned);
+    all.family(
+        "pinned_processes",
+        "Its processes that are known to be unable to move.",
+        "cause",
+        pinned,
+    );
     all.one("uptime_seconds", "Since it joined the cluster.", uptime.as_secs());
     all.one(
         "certificate_left_seconds",

@@ -26,6 +26,8 @@ pub struct Process {
     /// The job of which it is a stage or a keeper.
     job: Option<String>,
     command: String,
+    /// Why it cannot move, if its node knows.
+    pinned: Option<String>,
 }
 
 /// Those on the nodes with these names, or on all.
@@ -46,6 +48,7 @@ impl From<Located> for Process {
             activity: process.load.into(),
             job: process.job.map(|it| it.to_string()),
             command: process.command,
+            pinned: process.pin.map(|it| it.reason),
         }
     }
 }
@@ -55,12 +58,14 @@ impl Row for Process {
         &["ID", "NODE", "STATE", "MOVES", "CPU", "MEMORY", "WRITE/S", "READ/S", "JOB", "COMMAND"];
 
     fn cells(&self) -> Vec<String> {
-        let Self { id, node, state, moves, activity, job, command, .. } = self;
+        let Self { id, node, state, moves, activity, job, command, pinned, .. } = self;
+        let command =
+            pinned.iter().fold(command.clone(), |it, why| format!("{it}  # cannot move: {why}"));
         let first = [id.to_string(), node.clone(), (*state).into(), moves.to_string()];
         first
             .into_iter()
             .chain(activity.cells())
-            .chain([output::or_dash(job.as_ref()), command.clone()])
+            .chain([output::or_dash(job.as_ref()), command])
             .collect()
     }
 }

@@ -5,6 +5,8 @@
 //! thread only chooses names. The new process makes its cgroup and joins it, and a thread of its own
 //! kills and removes cgroups. Each is made below the node's own, and so stays within its limits.
 
+mod accounts;
+mod layout;
 mod parents;
 mod reaper;
 
@@ -12,7 +14,7 @@ use std::cell::{Cell, OnceCell};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
@@ -21,17 +23,16 @@ use driftline_core::NodeId;
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 
+pub use self::accounts::Charges;
+pub(crate) use self::layout::Terms;
 use self::parents::Parents;
 pub(crate) use self::parents::own_directories;
 use crate::sys;
-use crate::users::Quota;
 
 /// Starts the name of every cgroup that a node makes.
 const PREFIX: &str = "driftline-";
 /// Any node of the machine may remove an empty cgroup, even between its making and its joining.
 const JOIN_TRIES: usize = 5;
-/// The kernel takes no higher limit.
-const TASKS_MAX: u64 = 1 << 22;
 
 /// The node's supply of cgroups.
 pub(crate) struct Cgroups {
@@ -59,7 +60,7 @@ struct Directory {
     path: PathBuf,
     /// Files and their contents. Those that the kernel lacks, as for swap, are passed over.
     settings: Vec<(String, String)>,
-    /// It holds all of one user's programs, and so is never killed.
+    /// It holds all of one user's programs, or of one pool's, and so is never killed.
     is_shared: bool,
 }
 
@@ -79,47 +80,9 @@ impl Cgroups {
         self.parents.has_unified("memory") || self.parents.legacy_memory.is_some()
     }
 
-    pub fn lease(&self, uid: u32, quota: Option<Quota>) -> Arc<Lease> {
+    pub fn lease(&self, terms: &Terms) -> Arc<Lease> {
         self.made.update(|count| count + 1);
-        let (own, users) = (self.made.get().to_string(), format!("user-{uid}"));
-        let directory =
-            |parent: &Path, name: &str, settings: &[(&str, Option<String>)]| Directory {
-                path: parent.join(format!("{PREFIX}{}-{name}", self.node)),
-                settings: settings
-                    .iter()
-                    .filter_map(|(file, it)| Some((file.to_string(), it.clone()?)))
-                    .collect(),
-                is_shared: name == users,
-            };
-        let tasks = quota.map(|quota| quota.tasks.min(TASKS_MAX).to_string());
-        let memory = quota.and_then(|quota| quota.program_bytes).map(|bytes| bytes.to_string());
-        let mut branches = Vec::new();
-        if let Some(parent) = &self.parents.unified {
-            let memory = memory.clone().filter(|_| self.parents.has_unified("memory"));
-            let control = memory.as_ref().map(|_| "+memory".to_owned());
-            let for_user = [
-                ("pids.max", tasks.clone().filter(|_| self.parents.has_unified("pids"))),
-                ("cgroup.subtree_control", control),
-            ];
-            let outer = quota.map(|_| directory(parent, &users, &for_user));
-            let limits =
-                [("memory.swap.max", memory.as_ref().map(|_| "0".into())), ("memory.max", memory)];
-            let inner = directory(outer.as_ref().map_or(parent, |it| &it.path), &own, &limits);
-            branches.push(Branch {
-                directories: outer.into_iter().chain([inner]).collect(),
-                is_unified: true,
-            });
-        }
-        let mut legacy =
-            |only| branches.push(Branch { directories: vec![only], is_unified: false });
-        if let (Some(parent), Some(_)) = (&self.parents.legacy_memory, &memory) {
-            let files = ["memory.limit_in_bytes", "memory.memsw.limit_in_bytes"];
-            legacy(directory(parent, &own, &files.map(|file| (file, memory.clone()))));
-        }
-        if let (Some(parent), Some(_)) = (&self.parents.legacy_pids, &tasks) {
-            legacy(directory(parent, &users, &[("pids.max", tasks)]));
-        }
-        let cgroup = Cgroup(branches);
+        let cgroup = self.lay_out(self.made.get(), terms);
         let reaper = self.reaper.get_or_init(|| reaper::start(self.parents.all()));
         Arc::new(Lease { cgroup, reaper: reaper.clone() })
     }
@@ -178,7 +141,7 @@ impl Cgroup {
                 (1..JOIN_TRIES).fold(branch.join(), |joined, _| joined.or_else(|_| branch.join()));
             if branch.directories.iter().any(|it| !it.settings.is_empty()) {
                 joined.map_err(|error| {
-                    io::Error::other(format!("cannot hold it to its quota: {error}"))
+                    io::Error::other(format!("cannot hold it to its quota or its limits: {error}"))
                 })?;
             }
         }

@@ -7,13 +7,16 @@ use std::sync::LazyLock;
 use rustix::fs::{Access, access};
 
 /// Where the node puts itself, in a cgroup that has been delegated to it.
-const OWN_LEAF: &str = "node";
+pub(super) const OWN_LEAF: &str = "node";
 
 /// Each is there only if the node may write in it.
 pub(super) struct Parents {
     pub unified: Option<PathBuf>,
     /// Those that its children have.
     controllers: String,
+    /// They may be given the controller of cores too.
+    pub offers_cpu: bool,
+    pub legacy_cpu: Option<PathBuf>,
     pub legacy_memory: Option<PathBuf>,
     pub legacy_pids: Option<PathBuf>,
 }
@@ -27,9 +30,13 @@ impl Parents {
         };
         let unified = own(None);
         let controllers = unified.as_deref().map(enable_controllers).unwrap_or_default();
+        let offered = unified.as_ref().map(|it| read(it.join("cgroup.controllers")));
+        let has_cpu = offered.is_some_and(|all| all.split_whitespace().any(|it| it == "cpu"));
         Self {
             unified,
+            offers_cpu: has_cpu && !controllers.trim().is_empty(),
             controllers,
+            legacy_cpu: own(Some("cpu")),
             legacy_memory: own(Some("memory")),
             legacy_pids: own(Some("pids")),
         }
@@ -40,7 +47,8 @@ impl Parents {
     }
 
     pub fn all(&self) -> Vec<PathBuf> {
-        self.unified.iter().chain(&self.legacy_memory).chain(&self.legacy_pids).cloned().collect()
+        let all = [&self.unified, &self.legacy_cpu, &self.legacy_memory, &self.legacy_pids];
+        all.into_iter().flatten().cloned().collect()
     }
 }
 

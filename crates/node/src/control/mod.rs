@@ -9,6 +9,7 @@ mod destination;
 mod drain;
 pub(crate) mod fuzzing;
 mod job_id;
+mod pinning;
 mod pipe;
 mod rights;
 mod server;
@@ -22,6 +23,7 @@ pub use driftline_arbiter::MemberHealth;
 use driftline_core::{Id, InboxView, MoveOutcome, NodeId, ProcessId, ReferenceView, Usage};
 use driftline_pki::{AdminProof, IssuedPass, PublicKey};
 pub use job_id::JobId;
+pub use pinning::{Pin, PinCause};
 use serde::{Deserialize, Serialize};
 
 pub use client::{Client, ClientError};
@@ -31,6 +33,7 @@ pub use server::Asker;
 pub(crate) use server::{Departing, Notice, Server};
 
 use crate::Identity;
+use crate::allocation::NodeSet;
 use crate::demand::{Candidate, NodeLoad};
 use crate::load::{Histogram, Load};
 use crate::program::{Anchor, Launch, Ticket};
@@ -135,6 +138,9 @@ pub enum Request {
     Load { with_candidates: bool },
     /// As `KillFrom`, but no other node hears of it. It is for an administrator of only this machine.
     KillHereFrom(service::Purge),
+    /// For a drain that is under way: the stages that it has failed to move by then are ended, and are warned
+    /// so much earlier. It replaces any earlier deadline. Replies `Drain`.
+    DrainWithin { time: std::time::Duration, grace: std::time::Duration },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -282,6 +288,10 @@ pub struct ProcessInfo {
     pub job: Option<JobId>,
     /// Of its last move, if it is an unmodified program.
     pub way: Option<crate::program::Way>,
+    /// Those on which it may run.
+    pub nodes: NodeSet,
+    /// Why it cannot move, if its node knows.
+    pub pin: Option<Pin>,
 }
 
 /// The reason for the one failed restore that a fault can cause, and that passes by itself.
@@ -325,6 +335,8 @@ pub struct HostUsage {
     /// The unmodified programs that have come here in each way.
     pub arrivals_by_twin: u64,
     pub arrivals_by_criu: u64,
+    /// The processes that cannot move now, for each of [`PinCause::ALL`].
+    pub pinned: [u64; PinCause::ALL.len()],
     /// From call to return, for a sample of the writes that both began and ended here.
     pub write_time: Histogram,
     /// How long each move from here stopped its process.

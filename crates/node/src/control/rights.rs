@@ -43,7 +43,7 @@ impl Request {
             // These run inside the node, or reach the network in its name.
             Self::Launch(_) | Self::Message { .. } | Self::OpenOutboundDoor { .. } => Right::Admin,
             Self::Cordon | Self::Drain { .. } | Self::Uncordon | Self::DrainReport => Right::Admin,
-            Self::CordonForDrain | Self::ReopenRegister => Right::Admin,
+            Self::CordonForDrain | Self::DrainWithin { .. } | Self::ReopenRegister => Right::Admin,
             Self::Missed | Self::DeclareDead(_) | Self::KillHereFrom(_) => Right::Admin,
             Self::Subscribe | Self::Stop | Self::KillFrom(_) | Self::TryMove { .. } => Right::Admin,
         }

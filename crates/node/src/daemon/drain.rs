@@ -13,8 +13,11 @@ use tracing::{info, warn};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Daemon;
+use super::deadline::Deadline;
+use crate::allocation::NodeSet;
 use crate::control::{DrainReport, Refusal, Response, Straggler};
 use crate::front::Change;
+use crate::host::Host;
 use crate::program::Anchor;
 
 /// Keeps the turnstile busy, and leaves a move that somebody else asks for only a short wait.
@@ -26,6 +29,8 @@ const RETRY_MAX: Duration = Duration::from_secs(10);
 /// How much of SIGTERM's time is kept for parking the connections at doors.
 const HANDOVER_TIME: Duration = Duration::from_secs(10);
 const TIMEOUT_DEFAULT: Duration = Duration::from_secs(60);
+/// A deadline ends no process for what one target has said. So many must have refused it, or one so often.
+const CHANCES: u8 = 4;
 const STRAGGLERS_NAMED: usize = 100;
 
 pub(super) struct Evacuation {
@@ -42,6 +47,7 @@ pub(super) struct Evacuation {
     moved: u64,
     next_round: Instant,
     termination: Option<Termination>,
+    deadline: Option<Deadline>,
 }
 
 /// What SIGTERM has asked for.
@@ -56,7 +62,9 @@ struct Termination {
 }
 
 struct Refused {
-    why: MoveRefusal,
+    why: String,
+    /// How many more refusals it takes before a deadline applies.
+    chances: u8,
     pause: Duration,
     again_at: Instant,
     /// The targets of its tries, since each last had one.
@@ -76,6 +84,25 @@ impl Daemon {
         if close_doors {
             self.close_doors();
         }
+        Ok(Response::Drain(self.drain_report()))
+    }
+
+    pub(super) fn set_deadline(
+        &mut self,
+        time: Duration,
+        grace: Duration,
+    ) -> Result<Response, Refusal> {
+        let failed = |why: &str| Refusal::Failed(why.into());
+        let evacuation =
+            self.evacuation.as_mut().ok_or_else(|| failed("the node is not being drained"))?;
+        let deadline = Deadline::new(Instant::now(), time, grace);
+        let deadline = deadline.ok_or_else(|| failed("that deadline is too far off"))?;
+        let deadline = deadline.replacing(evacuation.deadline.take());
+        for (&process, refused) in &mut evacuation.refused {
+            refused.again_at = refused.again_at.min(deadline.next_step_at(process));
+        }
+        evacuation.deadline = Some(deadline);
+        info!("stages that cannot move will be ended in {time:?}");
         Ok(Response::Drain(self.drain_report()))
     }
 
@@ -100,6 +127,7 @@ impl Daemon {
         info!("this node is {} now", duty.name());
         self.arbiter.announce(duty);
         self.front.on_change(Change::Leaving(duty.is_leaving()));
+        self.host.set_draining(duty.is_leaving());
         let under_way = self.evacuation.take();
         self.evacuation = duty.is_leaving().then(|| under_way.unwrap_or_else(Evacuation::new));
     }
@@ -114,8 +142,13 @@ impl Daemon {
     pub(super) fn evacuate(&mut self) {
         let Some(evacuation) = &mut self.evacuation else { return self.host.evacuated.clear() };
         let now = Instant::now();
-        for (process, outcome) in self.host.evacuated.drain(..) {
-            evacuation.on_ended(now, process, outcome);
+        for (process, outcome) in std::mem::take(&mut self.host.evacuated) {
+            if evacuation.on_ended(now, process, &outcome) {
+                if !matches!(outcome, MoveOutcome::Refused(MoveRefusal::SaveFailed(_))) {
+                    self.host.note_no_target(process, evacuation.refused[&process].why.clone());
+                }
+                evacuation.enforce_deadline(now, process, &mut self.host);
+            }
         }
         let is_due = evacuation.next_round <= now;
         if is_due {
@@ -132,8 +165,23 @@ impl Daemon {
                 evacuation.survey(now, owned.collect());
             }
         }
-        while let Some((process, target)) = evacuation.next_move() {
-            self.host.evacuate(process, target);
+        while let Some((process, target)) = evacuation.next_move(|process, open| {
+            let nodes = Some(self.host.nodes_of(process)).filter(NodeSet::is_bound)?;
+            let allows =
+                |&it: &NodeId| self.peers.find(it).is_some_and(|it| nodes.allows(&it.name));
+            Some(open.iter().copied().filter(allows).collect())
+        }) {
+            if let Some(target) = target {
+                self.host.evacuate(process, target);
+                continue;
+            }
+            let why = format!(
+                "it may run on {}, and no other of those is open",
+                self.host.nodes_of(process)
+            );
+            self.host.note_no_target(process, why.clone());
+            evacuation.on_no_target(now, process, why);
+            evacuation.enforce_deadline(now, process, &mut self.host);
         }
         if is_due && let Some(mut termination) = evacuation.termination {
             let is_held = self.wait_for_readers(now, &mut termination);
@@ -201,8 +249,8 @@ impl Daemon {
         });
         let straggler = |&(process, command, anchor): &(ProcessId, &str, Option<Anchor>)| {
             let reason = match anchor {
-                Some(anchor) => explain(anchor).to_owned(),
-                None => refusal(process).map(explain_refusal).unwrap_or_default(),
+                Some(anchor) => anchor.explain().to_owned(),
+                None => refusal(process).cloned().unwrap_or_default(),
             };
             Straggler { process, command: command.to_owned(), anchor, reason }
         };
@@ -278,6 +326,7 @@ impl Evacuation {
             moved: 0,
             next_round: Instant::now(),
             termination: None,
+            deadline: None,
         })
     }
 
@@ -292,19 +341,29 @@ impl Evacuation {
         }
     }
 
-    fn next_move(&mut self) -> Option<(ProcessId, NodeId)> {
+    /// `allows` gives those of the open nodes that may take a process, unless all may. There is no target if none does.
+    fn next_move(
+        &mut self,
+        allows: impl Fn(ProcessId, &[NodeId]) -> Option<Vec<NodeId>>,
+    ) -> Option<(ProcessId, Option<NodeId>)> {
         let under_way = |user| self.moving.values().filter(|it| it.0 == user).count();
         let (count, user) = self.waiting.keys().map(|&user| (under_way(user), user)).min()?;
-        if count > 0 && self.moving.len() >= MOVES_AT_ONCE || self.targets.is_empty() {
+        let is_futile = self.targets.is_empty() && self.deadline.is_none();
+        if count > 0 && self.moving.len() >= MOVES_AT_ONCE || is_futile {
             return None;
         }
         let process = self.waiting.get_mut(&user)?.pop()?;
         self.waiting.retain(|_, processes| !processes.is_empty());
+        let allowed = allows(process, &self.targets);
+        let targets = allowed.as_ref().unwrap_or(&self.targets);
+        if targets.is_empty() {
+            return Some((process, None));
+        }
         self.turn += 1;
-        let mut in_turn = self.targets.iter().cycle().skip(self.turn % self.targets.len()).copied();
+        let mut in_turn = targets.iter().cycle().skip(self.turn % targets.len()).copied();
         let target = match self.refused.get_mut(&process).map(|it| &mut it.tried) {
             Some(tried) => {
-                if self.targets.iter().all(|it| tried.contains(it)) {
+                if targets.iter().all(|it| tried.contains(it)) {
                     tried.clear();
                 }
                 in_turn.find(|it| !tried.contains(it))?
@@ -312,37 +371,55 @@ impl Evacuation {
             None => in_turn.next()?,
         };
         self.moving.insert(process, (user, target));
-        Some((process, target))
+        Some((process, Some(target)))
     }
 
-    fn on_ended(&mut self, now: Instant, process: ProcessId, outcome: MoveOutcome) {
+    /// Says whether it was refused.
+    fn on_ended(&mut self, now: Instant, process: ProcessId, outcome: &MoveOutcome) -> bool {
         let Some((_, target)) = self.moving.remove(&process) else {
-            return; // An earlier drain asked for it.
+            return false; // An earlier drain asked for it.
         };
         self.has_progressed = true;
         match outcome {
             MoveOutcome::Completed | MoveOutcome::Unconfirmed => self.moved += 1,
             MoveOutcome::Refused(MoveRefusal::AlreadyMoving) => {}
             MoveOutcome::Refused(why) => {
-                let pause =
-                    self.refused.get(&process).map_or(ROUND, |it| RETRY_MAX.min(2 * it.pause));
-                let mut tried = self.refused.remove(&process).map_or(Vec::new(), |it| it.tried);
-                tried.push(target);
-                self.refused.insert(process, Refused { why, pause, again_at: now + pause, tried });
+                let refused = self.refused.entry(process).or_insert_with(|| Refused::new(now));
+                refused.pause = (2 * refused.pause).clamp(ROUND, RETRY_MAX);
+                (refused.why, refused.again_at) = (explain_refusal(why), now + refused.pause);
+                refused.tried.push(target);
+                let is_own = matches!(why, MoveRefusal::SaveFailed(_));
+                refused.chances = if is_own { 0 } else { refused.chances.saturating_sub(1) };
+                return true;
             }
         }
+        false
+    }
+
+    /// Nothing was frozen for that, so it is looked at again in each round.
+    fn on_no_target(&mut self, now: Instant, process: ProcessId, why: String) {
+        self.refused.insert(process, Refused { why, chances: 0, ..Refused::new(now) });
+    }
+
+    /// For a process that has just failed to leave.
+    fn enforce_deadline(&mut self, now: Instant, process: ProcessId, host: &mut Host) {
+        let Some((deadline, refused)) = self.deadline.as_mut().zip(self.refused.get_mut(&process))
+        else {
+            return;
+        };
+        if let Some(step) = deadline.step_due(now, process).filter(|_| refused.chances == 0)
+            && host.evict(process, step, &refused.why)
+        {
+            deadline.on_told(now, process);
+        }
+        refused.again_at = refused.again_at.min(deadline.next_step_at(process));
     }
 }
 
-fn explain(anchor: Anchor) -> &'static str {
-    match anchor {
-        Anchor::Door => "a door stays on its node; `--close-doors` closes it",
-        Anchor::Connection => "a TCP connection stays at its door until it closes",
-        Anchor::Service => {
-            "a service stays until enough other nodes have saved a copy of it; `service show` names any that cannot"
-        }
-        Anchor::Sockets => "a connection stays on the machine where it was made until it closes",
-        Anchor::Client => "this program is not movable, and stays until it exits",
+impl Refused {
+    fn new(now: Instant) -> Self {
+        let (why, pause, tried) = Default::default();
+        Self { why, pause, again_at: now, tried, chances: CHANCES }
     }
 }
 
@@ -368,9 +445,9 @@ mod tests {
         let mut offers = BTreeSet::new();
         for _ in 0..3 {
             evacuation.survey(now, (0..6).map(|serial| (process(serial), 0)).collect());
-            while let Some((process, target)) = evacuation.next_move() {
+            while let Some((process, target)) = evacuation.next_move(|_, _| None) {
                 offers.insert((process, target));
-                evacuation.on_ended(now, process, MoveOutcome::Refused(MoveRefusal::OverQuota));
+                evacuation.on_ended(now, process, &MoveOutcome::Refused(MoveRefusal::OverQuota));
             }
             now += RETRY_MAX;
         }

@@ -183,6 +183,7 @@ impl Daemon {
             Request::Cordon => self.set_cordon(true)?,
             Request::CordonForDrain => self.take_duty(Duty::Cordoned, false)?,
             Request::Drain { close_doors } => self.take_duty(Duty::Draining, close_doors)?,
+            Request::DrainWithin { time, grace } => self.set_deadline(time, grace)?,
             Request::Uncordon => self.set_cordon(false)?,
             Request::Namesake(at) => self.on_namesake(&caller, at).map(|()| Response::Done)?,
             Request::Missed => {

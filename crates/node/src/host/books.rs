@@ -156,7 +156,7 @@ impl Host {
                 && (is_admin || self.is_managed_by(id, caller))
             {
                 let (stay, moves) = (since.elapsed(), process.passport.moves);
-                candidates.push(Candidate { id, consumption, stay, moves });
+                candidates.push(Candidate { id, consumption, stay, moves, nodes: process.nodes() });
             }
         }
         candidates.sort_by_key(|it| Reverse(it.consumption.demand_millicores));
@@ -165,15 +165,19 @@ impl Host {
     }
 
     pub fn usage(&mut self) -> HostUsage {
+        self.books.usage.pinned = self.count_pinned();
         let Books { window, meter, usage, .. } = &mut self.books;
         HostUsage { load: meter.load(window, Some(Used::by_daemon())), ..*usage }
     }
 
     pub fn describe(&mut self, id: ProcessId) -> Option<ProcessInfo> {
+        let pin = self.pin_of(self.processes.get(&id)?);
         let process = self.processes.get_mut(&id)?;
         let pid = process.pid();
         let used = pid.and_then(|pid| self.books.gauge.read_family(pid));
         Some(ProcessInfo {
+            pin,
+            nodes: process.nodes(),
             job: process.job_id(),
             way: process.way().cloned(),
             id,

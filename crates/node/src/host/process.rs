@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Class;
 use super::books::Entry;
 use crate::cgroup::Lease;
-use crate::control::{Asker, JobId};
+use crate::control::{Asker, JobId, Pin};
 use crate::program::{Anchor, Launch, Program, Programs, Way, is_real};
 use crate::users::{Owner, REASON_CHARS_MAX, Who, visible};
 
@@ -51,6 +51,8 @@ pub(super) struct Process {
     /// For the programs of the operating system that it starts.
     pub cgroup: OnceCell<Arc<Lease>>,
     pub books: Entry,
+    /// Why its last move from here was refused, unless that says nothing of the next.
+    pub refusal: Option<Pin>,
 }
 
 pub(super) enum Body {
@@ -135,6 +137,7 @@ impl Process {
             has_reserved_place: false,
             cgroup: OnceCell::new(),
             books: Entry::new(),
+            refusal: None,
         }
     }
 

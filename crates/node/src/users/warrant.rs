@@ -8,7 +8,7 @@ use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 use serde::{Deserialize, Serialize};
 
 use super::{Owner, Quota};
-use crate::cgroup::Cgroup;
+use crate::cgroup::{Cgroup, Charges};
 use crate::sys;
 
 /// As whom a program is to run, and within what.
@@ -66,6 +66,21 @@ impl Warrant {
     /// The most memory that the program may have.
     pub fn memory_bytes_max(&self) -> Option<u64> {
         self.quota?.program_bytes
+    }
+
+    /// Whether a pool's limit holds for it too.
+    pub fn is_pooled(&self) -> bool {
+        self.cgroup.is_pooled()
+    }
+
+    /// How many of `bytes` more it could have, in its pools.
+    pub fn room_in_pools(&self, bytes: u64) -> u64 {
+        self.cgroup.memory_room(bytes)
+    }
+
+    /// What the program has used on this node.
+    pub fn charges(&self) -> Charges {
+        self.cgroup.charges()
     }
 
     /// The most that it may have in a temporary directory of its own. That counts as its memory too.

@@ -228,7 +228,7 @@ impl Warden {
             };
             updates.into_iter().map(place).collect::<io::Result<Vec<_>>>()
         })?;
-        if self.user.warrant.memory_bytes_max().is_some()
+        if (self.user.warrant.memory_bytes_max().is_some() || self.user.warrant.is_pooled())
             && updates.iter().any(|it| !it.1.pieces.is_empty())
         {
             self.charge(updates.clone())?;

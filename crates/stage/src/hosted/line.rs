@@ -33,6 +33,7 @@ impl Line {
             Report::Leaving => service.on_leaving(),
             Report::Stayed(why) => service.on_stayed(why),
             Report::Loss(how) | Report::LeftFiles(how) => service.on_loss(how),
+            Report::Evicted(why) => service.on_loss(format!("a drain has sent it SIGTERM: {why}")),
             Report::Failed(why) => service.on_ended(why),
             Report::Exited(it) => service.on_exited(it.status),
             // That includes `Alive`: a worker that was given up goes on, and reports to the next leader.

@@ -205,8 +205,10 @@ impl Warden {
     /// The most that an image may take here, if that is enough.
     fn room_for(&self, needed: u64) -> io::Result<u64> {
         let (free, quota) = (memory_available()?, self.user.warrant.memory_bytes_max());
+        let pooled = self.user.warrant.room_in_pools(free);
         let (room, limit) = match quota {
-            Some(quota) if quota < free => (quota, "the target's --quota-program-memory allows"),
+            Some(quota) if quota < pooled => (quota, "the target's --quota-program-memory allows"),
+            _ if pooled < free => (pooled, "its limit on memory leaves, on the target,"),
             _ => (free, "the target has room for"),
         };
         if needed > room {

@@ -93,6 +93,7 @@ impl Warden {
                     attempt.send_files(&stopped.files, packer, tunnel)?;
                     tunnel.send(&Part::End(Ok(())), attempt)
                 });
+                self.report_charges()?;
                 // The state crosses meanwhile. The target restores nothing without the readings.
                 self.tell(&FromWarden::Dumped { attempt, result: Ok(()) })?;
                 let readings = self.take_readings();
@@ -111,6 +112,7 @@ impl Warden {
                 return self.tell(&FromWarden::Dumped { attempt, result: Err(error.to_string()) });
             }
         };
+        self.report_charges()?;
         self.leash.send_now(&FromWarden::Dumped { attempt, result: Ok(()) }, &[image.as_fd()])?;
         let Some(mut dump) = dump else { return Ok(()) };
         // The target learns of a failure here from the tunnel's end, and refuses the move.

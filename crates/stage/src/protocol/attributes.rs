@@ -60,6 +60,11 @@ impl Attributes {
         }
     }
 
+    /// The program is then to have all of its node's.
+    pub fn forget_processors(&mut self) {
+        self.processors.clear();
+    }
+
     pub fn ignores(&self, signal: i32) -> bool {
         self.ignored_signals.contains(&signal)
     }

@@ -197,6 +197,8 @@ pub(crate) enum FromWarden {
     },
     /// Comes before `CopiedAhead` or `Dumped`, with the reason why this move needs CRIU.
     FellBack(String),
+    /// Comes before `Dumped` and `Exited`, if the program is metered.
+    Charged(driftline_node::Charges),
     /// Comes before `Dumped`, if the program has gone to its twin.
     Copied(driftline_twin::Figures),
     /// The program has stopped. Unless it goes to its twin, this brings a file with the [`Image`], which the

@@ -9,4 +9,5 @@ pub mod numbered;
 pub(crate) mod parcel;
 pub(crate) mod plan;
 pub(crate) mod tmpdir;
+pub(crate) mod usage;
 pub(crate) mod view;

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftline_core::{Direction, NodeId};
+use driftline_node::allocation::Allocation;
 use driftline_node::control::JobId;
 use serde::{Deserialize, Serialize};
 
 use super::copying::{Copied, Fate, Label, OutputCall};
 use super::group_signals::{GroupSignal, Relay};
 use crate::supervisor::preload;
-use crate::{Activity, Attributes, Observe, Paths, Tmpdir, View};
+use crate::{Activity, Attributes, Observe, Paths, Tmpdir, Usage, View};
 
 /// What to run. The stage is given, in this order: a socket of messages for [`Order`]s and
 /// [`Report`]s, its standard error, its input and, unless that is a listener, its output and a
@@ -70,6 +71,11 @@ pub struct Plan {
     pub place_in_pipeline: Option<u32>,
     /// It is never to move, and so needs no namespaces.
     pub stays: bool,
+    pub allocation: Allocation,
+    /// Its [`Exit`] is to have its usage.
+    pub is_metered: bool,
+    /// What its program leaves running keeps the stage from ending, and so dies with the client.
+    pub is_tied: bool,
     /// The stage fills this in. It moves along, as a program needs the very bytes that it has mapped.
     pub preload: Bytes,
 }
@@ -225,7 +231,7 @@ impl Plan {
     }
 
     /// On which it listens, if it is a server.
-    pub(crate) fn port(&self) -> Option<u16> {
+    pub fn port(&self) -> Option<u16> {
         if let Input::Server { port } = self.input { Some(port) } else { None }
     }
 
@@ -279,6 +285,8 @@ impl Plan {
     pub(crate) fn check(&self) -> Result<(), &'static str> {
         if self.inherited.len() > Self::INHERITED_MAX {
             Err("it inherits too many pipes")
+        } else if self.allocation.pools.len() > Allocation::POOLS_MAX {
+            Err("it is within too many other lines that have limits")
         } else if self.unix_paths.len() > Self::UNIX_PATHS_MAX {
             Err("it declares too many Unix sockets")
         } else if self.inherited.iter().any(|it| it.number < 3) {
@@ -350,6 +358,7 @@ pub struct Exit {
     pub read_bytes: BTreeMap<i32, u64>,
     /// Something that it has left running may yet read standard input.
     pub is_stdin_held: bool,
+    pub usage: Option<Box<Usage>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -418,6 +427,9 @@ pub enum Report {
     },
     /// The program has had this signal, which may be its own.
     GroupSignal(GroupSignal),
+    /// A drain has sent the program `SIGTERM`, since it cannot move for this reason. However it ends, it may not
+    /// have done all its work.
+    Evicted(String),
 }
 
 /// See [`Report::Wants`].

@@ -4,6 +4,7 @@
 
 pub(crate) mod adopter;
 pub(crate) mod cell;
+pub(crate) mod charges;
 pub(crate) mod disguise;
 pub(crate) mod filter;
 pub(crate) mod group_signals;
@@ -191,8 +192,11 @@ fn serve(leash: Leash, mut cell: Cell, nodes_proc: NodesProc) -> io::Result<()> 
         root: None,
         lease: Lease::new(),
         is_empty: false,
+        charges_at_start: None,
     };
+    let has_arrived = !files.is_empty();
     let begun = warden.begin(&plan, files).map_err(|error| error.to_string());
+    plan.is_metered.then(|| warden.start_meter(has_arrived));
     let ended = warden.tell(&FromWarden::Begun(begun)).and_then(|()| warden.obey());
     // Before the plumbing closes, which the program would take for the end of its input.
     warden.cell.kill_all();
@@ -268,6 +272,8 @@ pub(crate) struct Warden {
     pub(crate) lease: Lease,
     /// The node has been told that nothing is left of the program.
     pub(crate) is_empty: bool,
+    /// If the program is metered.
+    charges_at_start: Option<driftline_node::Charges>,
 }
 
 /// The program's first process.
@@ -643,6 +649,7 @@ impl Warden {
             self.scratch.iter().for_each(Scratch::detach_jobserver);
             self.plumbing.covers.clear();
             self.twin.take().into_iter().for_each(Twin::outlive);
+            self.report_charges()?;
             self.report_exit(code as u8, status.signaled())?;
             for word in std::mem::take(&mut self.unvouched) {
                 self.tell(&word)?;

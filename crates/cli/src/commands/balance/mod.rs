@@ -96,7 +96,7 @@ fn watch_roster(dir: ClusterDir) -> Receiver<Vec<Identity>> {
 impl Balancer<'_> {
     fn on_roster(&mut self, open: Vec<Identity>) {
         self.names = open.into_iter().map(|it| (it.id, it.name)).collect();
-        self.policy.set_open_nodes(self.names.keys().copied());
+        self.policy.set_open_nodes(self.names.iter().map(|(&id, name)| (id, name.as_str())));
     }
 
     fn step(&mut self) -> Result<()> {

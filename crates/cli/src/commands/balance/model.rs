@@ -54,7 +54,7 @@ impl Model {
             ..Node::default()
         };
         let (nodes, mut policy) = (Vec::from_iter((0..).zip(cores).map(node)), Policy::default());
-        policy.set_open_nodes((0..nodes.len() as u64).map(NodeId));
+        policy.set_open_nodes((0..nodes.len() as u64).map(|it| (NodeId(it), "")));
         let (now, under_way, started, completed, refused) = Default::default();
         let rng = StdRng::seed_from_u64(0);
         Self { nodes, policy, now, rng, under_way, started, completed, refused }
@@ -128,7 +128,13 @@ impl Model {
             let consumption =
                 Consumption { demand_millicores, used_millicores: 0, memory_bytes: 10 << 20 };
             load.programs.demand_millicores += demand_millicores;
-            candidates.push(Candidate { id, consumption, stay, moves: program.moves });
+            candidates.push(Candidate {
+                id,
+                consumption,
+                stay,
+                moves: program.moves,
+                nodes: Default::default(),
+            });
         }
         self.policy.on_report((self.now, self.now), id, load, candidates);
     }
@@ -237,8 +243,8 @@ fn programs_that_cannot_move_are_seldom_tried_and_others_go_instead() {
 #[test]
 fn a_node_that_is_cordoned_during_a_sweep_is_not_asked() {
     let (mut policy, mut rng) = (Policy::default(), StdRng::seed_from_u64(1));
-    policy.set_open_nodes((0..2 * ASKED_A_STEP as u64).map(NodeId));
+    policy.set_open_nodes((0..2 * ASKED_A_STEP as u64).map(|it| (NodeId(it), "")));
     let asked = policy.next_to_ask(Duration::ZERO, &mut rng);
-    policy.set_open_nodes(asked.iter().copied());
+    policy.set_open_nodes(asked.iter().map(|&it| (it, "")));
     assert!(policy.next_to_ask(STEP, &mut rng).iter().all(|node| asked.contains(node)));
 }

@@ -5,6 +5,7 @@
 //! are, every move lowers the sorted list of loads, and no placement can come round again.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use driftline_core::{MoveOutcome, MoveRefusal, NodeId, ProcessId};
@@ -63,6 +64,7 @@ pub struct Policy {
 
 #[derive(Default)]
 struct Known {
+    name: Rc<str>,
     /// An old one still tells with which nodes it shares its cores.
     load: Option<NodeLoad>,
     candidates: Vec<Candidate>,
@@ -78,6 +80,7 @@ struct Known {
 /// A node as it will be after the moves that have been chosen so far.
 struct Forecast {
     id: NodeId,
+    name: Rc<str>,
     core_set: u64,
     /// Its `own` is the lower of the present and the mean demand.
     share: Share,
@@ -91,9 +94,11 @@ struct Forecast {
 
 impl Policy {
     /// Nothing moves to or from any other node.
-    pub fn set_open_nodes(&mut self, open: impl Iterator<Item = NodeId>) {
+    pub fn set_open_nodes<'a>(&mut self, open: impl Iterator<Item = (NodeId, &'a str)>) {
         let mut before = std::mem::take(&mut self.nodes);
-        self.nodes = open.map(|id| (id, before.remove(&id).unwrap_or_default())).collect();
+        let new = |name: &str| Known { name: name.into(), ..Known::default() };
+        self.nodes =
+            open.map(|(id, name)| (id, before.remove(&id).unwrap_or_else(|| new(name)))).collect();
         self.unasked.retain(|id| self.nodes.contains_key(id));
     }
 
@@ -192,6 +197,7 @@ impl Policy {
                 let mean = known.mean_demand.unwrap_or(share.own);
                 Forecast {
                     id,
+                    name: known.name.clone(),
                     core_set: load.machine.core_set,
                     share: Share { own: share.own.min(mean), ..share },
                     doubt: (share.own - mean).abs() + share.unmeasured,
@@ -238,6 +244,7 @@ impl Forecast {
         let cautious = f64::max(demand * MARGIN, GAP_CORES_MIN);
         let fit = targets.iter_mut().filter(|it| {
             self.is_far_above(it)
+                && program.nodes.allows(&it.name)
                 && bytes < it.room_bytes
                 && it.load_with(cautious) < self.least_load()
         });

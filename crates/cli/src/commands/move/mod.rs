@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use driftline_cluster::ClusterDir;
 use driftline_core::{Duty, Id, MoveOutcome, ProcessId};
-use driftline_node::control::{ClientError, Incoming, Request, Response};
+use driftline_node::control::{ClientError, Incoming, ProcessInfo, Request, Response};
 use driftline_node::program::Way;
 use rand::seq::IndexedRandom;
 use serde::Serialize;
@@ -75,18 +75,24 @@ pub fn relocate(
     to: Option<&str>,
 ) -> Result<Moved> {
     let mut targets = survey::roster(dir, from)?;
+    let listed = to.is_none().then(|| look_up(dir, process, from)).flatten();
+    let allowed = listed.map(|it| it.nodes).unwrap_or_default();
     targets.retain(|node| {
-        to.map_or(node.name != from && node.duty == Duty::Open, |to| node.name == to)
+        let is_fit = node.name != from && node.duty == Duty::Open && allowed.allows(&node.name);
+        to.map_or(is_fit, |to| node.name == to)
     });
     let target = targets.choose(&mut rand::rng()).with_context(|| match to {
         Some(to) => format!("there is no node `{to}` in the cluster; `driftline nodes` lists them"),
+        None if allowed.is_bound() => {
+            format!("it may run on {allowed}, and no other of those is open")
+        }
         None => "the cluster has no other open node to move to".into(),
     })?;
     let (id, to, began) = (ShownId(process.0), target.name.clone(), Instant::now());
     match ask_patiently(dir, from, Request::Move { process, target: target.id })? {
         Response::Moved(MoveOutcome::Completed) => {
             let took_us = began.elapsed().as_micros() as u64;
-            let (way, fallback) = match way_of(dir, process, &to) {
+            let (way, fallback) = match look_up(dir, process, &to).and_then(|it| it.way) {
                 Some(Way::Twin) => (Some("twin"), None),
                 Some(Way::Criu(why)) => (Some("criu"), Some(why)),
                 None => (None, None),
@@ -137,10 +143,10 @@ impl fmt::Display for Moved {
 }
 
 /// `None` too if the process has gone again.
-fn way_of(dir: &ClusterDir, process: ProcessId, node: &str) -> Option<Way> {
+fn look_up(dir: &ClusterDir, process: ProcessId, node: &str) -> Option<ProcessInfo> {
     let after = process.0.serial.checked_sub(1).map(|serial| Id { serial, ..process.0 });
     match dir.client(node).ok()?.call(Request::Processes { after }, LISTING_TIMEOUT).ok()? {
-        Response::Processes(page) => page.rows.into_iter().find(|it| it.id == process)?.way,
+        Response::Processes(page) => page.rows.into_iter().find(|it| it.id == process),
         _ => None,
     }
 }

@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use driftline_client::{Endpoint, Node, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::{MoveOutcome, NodeId};
@@ -123,13 +123,15 @@ impl<'a> NewJob<'a> {
 
 /// A stage starts on its caller's node if the chosen one has just died, or refuses it. The keepers' nodes live.
 fn send_stages_away(dir: &ClusterDir, home: &str, job: &Answer) -> Result<()> {
-    let mut nodes = survey::roster(dir, home)?.into_iter();
-    let target = nodes.find(|it| it.name != home && job.copies.contains(&it.name));
-    let (target, mut client) = (target.context("the job's nodes have left")?.id, dir.client(home)?);
+    let (mut nodes, mut client) = (survey::roster(dir, home)?, dir.client(home)?);
+    nodes.retain(|it| it.name != home);
+    nodes.sort_by_key(|it| !job.copies.contains(&it.name));
     let all = client.processes(survey::TIMEOUT)?.into_iter();
     let id = job.description.id;
     for stage in all.filter(|it| it.job == Some(id) && it.command != format!("job {id}")) {
-        let answer = client.call(Request::Move { process: stage.id, target }, PLACED_WITHIN);
+        let Some(target) = nodes.iter().find(|it| stage.nodes.allows(&it.name)) else { continue };
+        let answer =
+            client.call(Request::Move { process: stage.id, target: target.id }, PLACED_WITHIN);
         if let Ok(Response::Moved(MoveOutcome::Refused(why))) = answer {
             output::warning(format_args!(
                 "`{}` stays on this machine, and would be lost with it: {why}",

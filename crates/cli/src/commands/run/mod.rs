@@ -34,8 +34,8 @@ pub use self::foreground::{OUR_FAILURE, die_of};
 use self::pipeline::{Pipeline, Stage, Stdin};
 pub use self::pipeline::{exit, is_under_fakeroot};
 use self::shell::{Parsed, Shell};
-pub use self::supervision::pipefail;
-use crate::{crew, output};
+pub use self::supervision::{EVICTED, eviction_error, pipefail};
+use crate::{crew, output, usage};
 
 const SYNTAX_ERROR: u8 = 2;
 
@@ -47,7 +47,7 @@ const SYNTAX_ERROR: u8 = 2;
 /// A list of commands, as in `a | b; c`, is one stage, since each may need what the last left.
 ///
 /// The exit status is that of the last stage that failed, as with `set -o pipefail`. It is 125 if
-/// a stage was lost, or Driftline itself failed.
+/// a stage was lost, or Driftline itself failed, and 122 if a drain's deadline has ended a stage.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   driftline run 'grep -v DEBUG | sort | uniq -c' < log
@@ -58,7 +58,7 @@ pub struct Args {
     /// One argument, quoted so that your shell leaves it alone
     pipeline: OsString,
     /// Start it as a job, which outlives this command and this machine, and print the job's id
-    #[arg(short, long, conflicts_with_all = ["churn", "verbose"])]
+    #[arg(short, long, conflicts_with_all = ["churn", "verbose", "report"])]
     detach: bool,
     /// The first stage reads this named FIFO, which it may share with other readers
     #[arg(long, value_name = "NAME")]
@@ -74,6 +74,8 @@ pub struct Args {
     write_fifo: Vec<String>,
     #[command(flatten)]
     options: crew::Options,
+    #[command(flatten)]
+    report: usage::Flag,
 }
 
 impl Args {
@@ -82,8 +84,16 @@ impl Args {
     }
 
     fn run_pipeline(self, dir: &ClusterDir) -> Result<Option<u8>> {
-        let Self { pipeline, detach, stdin_fifo, stdout_fifo, read_fifo, write_fifo, options } =
-            self;
+        let Self {
+            pipeline,
+            detach,
+            stdin_fifo,
+            stdout_fifo,
+            read_fifo,
+            write_fifo,
+            options,
+            report,
+        } = self;
         if let Some(path) = read_fifo.iter().find(|&path| write_fifo.contains(path)) {
             anyhow::bail!("one command cannot both read and write the FIFO {path}");
         }
@@ -121,6 +131,7 @@ impl Args {
             stdout_fifo,
             fifos,
             options,
+            report,
         }
         .run(dir)
         .map(|status| status.map(foreground::Status::code))

@@ -19,6 +19,8 @@ use crate::options::WhichCluster;
 pub struct Options {
     #[command(flatten)]
     options: crew::Options,
+    #[command(flatten)]
+    report: crate::usage::Flag,
     /// The file that the recipe makes, as in `make DRIFTLINE_TARGET='$@'`. After an interrupt
     /// only that file is marked as out of date [default: ask a dry run of make]
     #[arg(long, env = "DRIFTLINE_TARGET", value_name = "FILE", require_equals = true)]
@@ -56,6 +58,7 @@ impl Options {
             stdout_fifo: None,
             fifos: Default::default(),
             options: self.options,
+            report: self.report,
         };
         let status = pipeline.run(&cluster.running()?)?.unwrap_or(Status::Killed(SIGKILL));
         status.fatal_signal().into_iter().for_each(die_of);

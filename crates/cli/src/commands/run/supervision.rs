@@ -18,6 +18,8 @@ use super::{calling_shell, named_files, output_files};
 use crate::crew::{Crew, ENDING, News, Outlet};
 use crate::output;
 
+/// The status of a line or a job one of whose stages has had a drain's warning.
+pub const EVICTED: u8 = 122;
 /// A shell may stop reading a pipe before its end.
 const ASK_CALLER_EVERY: Duration = Duration::from_millis(500);
 
@@ -267,6 +269,10 @@ impl Supervision<'_> {
     }
 
     fn status(&self, progress: &Progress) -> Option<Status> {
+        // For a recipe it is a loss like any other, since make deletes a target only after a kill.
+        if self.crew.has_evicted_member && !self.is_recipe {
+            return Some(Status::Exited(EVICTED));
+        }
         let exits = progress.exits.values().map(Option::as_ref);
         let code = pipefail(exits, progress.has_loss, self.feeds_a_fifo)?;
         let mut statuses = progress.exits.values().flatten().map(Status::from);
@@ -285,6 +291,12 @@ impl Supervision<'_> {
                 .unwrap_or(status),
         )
     }
+}
+
+pub fn eviction_error(who: &str, why: &str) -> Error {
+    anyhow::anyhow!(
+        "{who} was sent SIGTERM, since its node is being drained and it cannot move: {why}"
+    )
 }
 
 /// The status of the last stage that failed, unless a stage or some bytes were lost.

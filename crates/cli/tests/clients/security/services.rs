@@ -186,7 +186,17 @@ fn a_user_cannot_fill_a_nodes_disk_with_them() {
     let rig = Rig::with(&format!("{USERS} --quota-processes 1000"));
     let bob = BOB.node(&rig, 0);
     let (title, plan, is_server, doors, homes, is_tied, churn, heirs) = Default::default();
-    let spec = service::Spec { title, plan, is_server, doors, homes, is_tied, churn, heirs };
+    let spec = service::Spec {
+        title,
+        plan,
+        is_server,
+        doors,
+        homes,
+        is_tied,
+        churn,
+        heirs,
+        nodes: Default::default(),
+    };
     let desired = Desired { id: 1, is_removed: false, version: 1, workers: 0 };
     let create = |index: usize| {
         let definition =
@@ -276,6 +286,7 @@ fn a_node_takes_no_peers_word_for_an_administrator_even_after_a_restart() {
         is_tied,
         churn,
         heirs,
+        nodes: Default::default(),
     };
     let desired = Desired { id: 1, is_removed: false, version: 1, workers: 0 };
     let definition = service::Definition { name: "low".into(), desired, spec };

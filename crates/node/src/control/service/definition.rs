@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
+use crate::allocation::NodeSet;
 
 pub const WORKERS_MAX: u32 = 2_000;
 const NAME_BYTES_MAX: usize = 63;
@@ -41,6 +42,9 @@ pub struct Spec {
     /// Further nodes of that machine. One opens the doors that fail over, once the roster lists no home.
     #[serde(default)]
     pub heirs: Vec<String>,
+    /// Those that its plan allows its workers, so that the leader chooses no other.
+    #[serde(default)]
+    pub nodes: NodeSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
