@@ -124,6 +124,15 @@ fn so_does_one_whose_script_keeps_a_fixed_name_there() {
 }
 
 #[test]
+fn a_stage_that_its_nodes_refuse_does_not_start_on_its_callers() {
+    let apart = Apart::new();
+    let line = format!("touch shared/ran; : {}/local/file", apart.path().display());
+    let phrases = ["only on a, and not on n0", "only its caller's machine has"];
+    apart.start("--nodes a", &line).finish().expect(125, &phrases);
+    assert!(!apart.path().join("shared/ran").exists());
+}
+
+#[test]
 fn a_compiler_keeps_no_stage_on_its_callers_node() {
     let apart = Apart::new();
     let mut job =

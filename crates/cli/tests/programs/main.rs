@@ -3,6 +3,7 @@
 //! They are a binary of their own so that they never run beside the tests of faults. Each stage has
 //! a session of its own, and a kernel that shares the CPU out by session gives it as much as all our nodes together.
 
+mod allocations;
 mod balancing;
 mod builds;
 mod callers;
@@ -12,6 +13,7 @@ mod confinement;
 mod demand;
 mod descriptors;
 mod drains;
+mod evictions;
 mod fifos;
 mod files;
 mod habits;

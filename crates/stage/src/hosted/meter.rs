@@ -37,10 +37,6 @@ impl Meter {
         }
     }
 
-    pub fn on_read(&mut self, bytes: usize) {
-        self.usage.read_bytes = self.usage.read_bytes.saturating_add(bytes as u64);
-    }
-
     /// All those of this node so far.
     pub fn on_charges(&mut self, here: Charges) {
         self.usage.charges = self.earlier.map_or(here, |it| it.followed_by(here));
@@ -56,7 +52,9 @@ impl Meter {
         (*elapsed, *in_all) = (elapsed.saturating_add(frozen), in_all.saturating_add(frozen));
     }
 
-    pub fn usage(&self, written_bytes: u64) -> Usage {
-        Usage { written_bytes, ..self.usage }
+    pub fn usage(&self, read_bytes: u64, written_bytes: u64) -> Usage {
+        // The node reads ahead, also for a program that has no use for its input.
+        let input_wait = if read_bytes == 0 { Duration::ZERO } else { self.usage.input_wait };
+        Usage { read_bytes, written_bytes, input_wait, ..self.usage }
     }
 }
