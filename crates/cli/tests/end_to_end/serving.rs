@@ -192,6 +192,7 @@ fn promtool_accepts_the_metrics_and_they_count() {
 
     let metrics = service.get("/metrics").1;
     accepts("promtool check metrics", &metrics);
+    assert!(metrics.contains("driftline_pinned_processes{cause=\"program\"} 0"), "{metrics}");
     accepts("promtool check rules ../../deploy/alerts.yml", "");
     let dashboard = include_str!("../../../../deploy/dashboard.json");
     service.sandbox.write("queries.yml", &queries_as_rules(dashboard));

@@ -358,3 +358,18 @@ fn a_drain_that_begins_while_a_job_is_being_started_on_that_machine_ends() {
     let id = start.finish().expect(0, &["is being drained"]);
     assert_eq!(rig.follow("attach", id.trim()).finish().expect(0, &[]), "done\n");
 }
+
+#[test]
+fn a_job_that_runs_make_moves_in_the_middle_of_its_recipes() {
+    let rig = Rig::new();
+    rig.write("Makefile", &format!("all: a b c\na b c:\n\t@touch began-$@; {AWAIT_GO}; echo $@\n"));
+    let id = rig.detach(&format!("make -j2 SHELL={} | sort", crate::sandbox::BINARY));
+    eventually("two recipes run", || {
+        ["began-a", "began-b"].iter().all(|it| rig.path().join(it).exists())
+    });
+    let order = rig.move_command("make");
+    // Its commands also ask their node how it is, and a move is refused while one of them is calling.
+    eventually("it moves", || rig.run(&order).status.success());
+    rig.write("go", "");
+    assert_eq!(rig.follow("attach", &id).finish().expect(0, &[]), "a\nb\nc\n");
+}

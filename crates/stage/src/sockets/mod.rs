@@ -466,8 +466,14 @@ impl Warden {
             ));
         }
         let are_unix = own.iter().map(|it| is_unix(&it.socket)).collect();
-        let sockets =
-            Unanchored { are_unix, inodes: own.iter().map(|it| it.inode).collect(), summary };
+        let is_to_a_node = |it: &Found| matches!(Name::of_peer(&it.socket), Name::Path(path) if path.ends_with(driftline_local::SOCKET_SUFFIX.as_bytes()));
+        let are_to_nodes = own.iter().map(is_to_a_node).collect();
+        let sockets = Unanchored {
+            are_unix,
+            are_to_nodes,
+            inodes: own.iter().map(|it| it.inode).collect(),
+            summary,
+        };
         self.sockets.withdraw_offer();
         let parcel = parcel::pack(&Vec::from_iter(own.iter().map(|it| &it.socket)))?;
         let news = FromWarden::Sockets(SocketNews::Unanchored { attempt, sockets });

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftline_core::{Id, MoveOutcome, MoveRefusal, NodeId, ProcessId};
+use driftline_node::allocation::NodeSet;
 use driftline_node::demand::{Candidate, Consumption, Machine, NodeLoad};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -238,6 +239,41 @@ fn programs_that_cannot_move_are_seldom_tried_and_others_go_instead() {
     model.run(3600);
     assert_eq!(model.counts(), [10, 4]);
     assert!(model.refused <= 10 * 10, "{}", model.refused);
+}
+
+#[test]
+fn a_program_goes_only_to_one_of_its_own_nodes() {
+    let target_within = |allowed: &[&str]| {
+        let (mut policy, now) = (Policy::default(), Duration::from_secs(60));
+        policy.set_open_nodes((0..).map(NodeId).zip(["busy", "idle", "half"]));
+        for (node, demand_millicores) in (0..).map(NodeId).zip([8_000, 0, 2_000]) {
+            let machine = Machine {
+                cores: 4,
+                core_set: node.0,
+                free_memory_bytes: 1 << 30,
+                ..Machine::default()
+            };
+            let programs = Consumption { demand_millicores, ..Consumption::default() };
+            let program = Candidate {
+                id: ProcessId(Id { birth: node, serial: 1 }),
+                consumption: Consumption { demand_millicores: 1_000, ..programs },
+                stay: now,
+                moves: 0,
+                nodes: NodeSet::of(allowed.iter().map(|it| it.to_string())),
+            };
+            let load = NodeLoad { machine, programs, unmeasured: 0 };
+            policy.on_report(
+                (now, now),
+                node,
+                load,
+                Vec::from_iter((node.0 == 0).then_some(program)),
+            );
+        }
+        policy.plan(now).first().map(|it| it.to.0)
+    };
+    assert_eq!(target_within(&["busy", "idle", "half"]), Some(1));
+    assert_eq!(target_within(&["busy", "half"]), Some(2));
+    assert_eq!(target_within(&["busy"]), None);
 }
 
 #[test]

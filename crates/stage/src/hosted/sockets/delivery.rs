@@ -17,7 +17,7 @@ pub(super) struct Delivery {
     pub is_final: bool,
     /// The program has closed its socket on bytes of the server's. That must be told at once, and is reset anyway.
     pub is_given_up: bool,
-    /// The program has been shown a reset, and so knows that bytes may be missing.
+    /// The program knows if bytes may be missing: it has been shown a reset, or its server is a node.
     pub is_told: bool,
 }
 

@@ -179,6 +179,12 @@ impl Relay {
         Self { role: Role::Caller, decoder, control, ..Self::plain(stream) }
     }
 
+    /// A node answers each call that it has taken, so its client does not go by the success of a send.
+    pub fn to_a_node(mut self, is_to_a_node: bool) -> Self {
+        self.delivery.is_told = is_to_a_node;
+        self
+    }
+
     pub fn of_anchor(stream: Descriptor, control: Option<Descriptor>) -> Self {
         Self { role: Role::Anchor, ..Self::to_anchor(stream, control) }
     }

@@ -113,6 +113,8 @@ pub(crate) enum Fate {
 pub(crate) struct Unanchored {
     pub inodes: Vec<u64>,
     pub are_unix: Vec<bool>,
+    /// Whether each leads to a node's socket for clients.
+    pub are_to_nodes: Vec<bool>,
     /// For `ps`.
     pub summary: String,
 }
