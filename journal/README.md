@@ -143,6 +143,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Seeing a whole cluster from one machine](seeing.md)
 - [The interface for a balancer](balancer-interface.md)
 - [Placing and balancing by demand](balancing-by-demand.md)
+- [A plug for schedulers, and drains that end](allocations.md)
 - [Keeping users apart](users.md)
 - [What users and nodes may do to each other](trust-between-users.md)
 - [Attacking a node as one of its users](hostile-users.md)
