@@ -64,3 +64,6 @@ To another machine such a job is still refused, as a caller of its machine's own
 ## What was run
 
 `scripts/test-slurm`, with Slurm 22.05.8 and four `slurmd` on one machine, under cgroups of version 1. It gives Slurm no cgroups, so its `task/cgroup` and `proctrack/cgroup` were not tried, nor was `RequeueExit`.
+
+Version 2 was tried in the emulated machine of `scripts/test-in-vm`, on Linux 6.1. With a node alone in a delegated cgroup, as under the unit, both limits and the report held for root and for an ordinary user, and no cgroup was left.
+Of three tests of `allocations::` that finished there, two passed. `cores_are_limited` lost its stage's node once, while the host's load was about 300. That run kept no log, so the cause is not known.
