@@ -81,7 +81,7 @@ impl Handover {
             Some(parcel) => self.failure = self.spawn(cx, parcel, allowance).err(),
             None => {
                 let insert = |((stream, control), &is_to_a_node)| {
-                    table.insert(Relay::to_anchor(stream, control).to_a_node(is_to_a_node))
+                    table.insert(Relay::to_anchor(stream, control).for_a_nodes_client(is_to_a_node))
                 };
                 let each = streams_of_each(&self.sockets.are_unix, self.ours.iter().copied());
                 self.relays = each.zip(&self.sockets.are_to_nodes).map(insert).collect();

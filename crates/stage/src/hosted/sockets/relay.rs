@@ -180,7 +180,7 @@ impl Relay {
     }
 
     /// A node answers each call that it has taken, so its client does not go by the success of a send.
-    pub fn to_a_node(mut self, is_to_a_node: bool) -> Self {
+    pub fn for_a_nodes_client(mut self, is_to_a_node: bool) -> Self {
         self.delivery.is_told = is_to_a_node;
         self
     }
