@@ -45,6 +45,9 @@ Killing that at the line's end would break `driftline run 'server &'` followed b
 The first report under Slurm gave `seq` 1.19 s of waiting for input, of 1.27 s: the node reads ahead for a program that never reads. So that wait counts only if something came.
 The first count of bytes was 18 too high for 3,893, as it was taken before the messages' numbers were stripped.
 
+One run in five of a test, on a machine where many clusters were starting, had a stage killed for memory with no word of it. Any node that starts sweeps empty cgroups away, and a stage's is empty just before it is read.
+That cause was found by reading the code. A metered stage's warden now holds a `flock` on its cgroups, which the sweep respects.
+
 A line without the flags pays three looks at its environment, and makes the same cgroups as before. A job is always metered, since its report is asked for later.
 
 ## Deadlines

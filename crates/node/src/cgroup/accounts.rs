@@ -1,11 +1,12 @@
 //! What the kernel has charged to a program's cgroup. A reading can wait, so the daemon's thread takes none.
 
-use std::fs;
+use std::fs::{self, File};
 use std::time::Duration;
 
+use rustix::fs::AtFlags;
 use serde::{Deserialize, Serialize};
 
-use super::Cgroup;
+use super::{Branch, Cgroup, JOIN_TRIES};
 
 /// A figure is missing if the node has no cgroup that counts it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +43,19 @@ impl Charges {
 }
 
 impl Cgroup {
+    /// Makes it, and keeps other nodes from removing it while these files are open. A program's cgroup is empty
+    /// by the time that its last charges are read, and any node that starts sweeps empty ones away.
+    pub fn keep(&self) -> Vec<File> {
+        let keep = |branch: &Branch| {
+            let own = branch.directories.last().filter(|it| !it.is_shared)?;
+            branch.make().ok()?;
+            let file = File::open(&own.path).ok()?;
+            file.lock_shared().ok()?;
+            rustix::fs::statat(&file, "cgroup.procs", AtFlags::empty()).is_ok().then_some(file)
+        };
+        self.0.iter().filter_map(|it| (0..JOIN_TRIES).find_map(|_| keep(it))).collect()
+    }
+
     pub fn charges(&self) -> Charges {
         // The first number after `label`, in that file of whichever hierarchy has it.
         let figure = |file: &str, label: &str| {

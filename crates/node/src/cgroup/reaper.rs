@@ -33,7 +33,12 @@ fn remove_empty_children(parent: &Path) {
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
         if entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
             remove_empty_children(&entry.path());
-            fs::remove_dir(entry.path()).ok();
+            // See `Cgroup::keep`.
+            if let Ok(directory) = fs::File::open(entry.path())
+                && directory.try_lock().is_ok()
+            {
+                fs::remove_dir(entry.path()).ok();
+            }
         }
     }
 }
@@ -71,4 +76,21 @@ fn kill_and_remove(Directory { path: directory, is_shared, .. }: &Directory) -> 
         pids.for_each(|pid| _ = kill_process(pid, Signal::KILL));
     }
     !fs::remove_dir(directory).is_err_and(|error| error.kind() == ErrorKind::ResourceBusy)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sweep_leaves_an_empty_cgroup_whose_charges_are_yet_to_be_read() {
+        let parent = tempfile::tempdir().unwrap();
+        let [kept, left] =
+            ["pool/driftline-1", "2"].map(|it| parent.path().join(format!("{PREFIX}{it}")));
+        [&kept, &left].iter().for_each(|it| fs::create_dir_all(it).unwrap());
+        let lock = fs::File::open(&kept).unwrap();
+        lock.lock_shared().unwrap();
+        remove_empty_children(parent.path());
+        assert_eq!((kept.exists(), left.exists()), (true, false));
+    }
 }

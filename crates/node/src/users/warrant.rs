@@ -78,6 +78,11 @@ impl Warrant {
         self.cgroup.memory_room(bytes)
     }
 
+    /// Its `charges` outlast the program for as long as these are open.
+    pub fn keep_cgroup(&self) -> Vec<std::fs::File> {
+        self.cgroup.keep()
+    }
+
     /// What the program has used on this node.
     pub fn charges(&self) -> Charges {
         self.cgroup.charges()

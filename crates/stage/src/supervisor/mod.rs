@@ -195,6 +195,7 @@ fn serve(leash: Leash, mut cell: Cell, nodes_proc: NodesProc) -> io::Result<()> 
         charges_at_start: None,
     };
     let has_arrived = !files.is_empty();
+    let _kept = plan.is_metered.then(|| warden.user.warrant.keep_cgroup());
     let begun = warden.begin(&plan, files).map_err(|error| error.to_string());
     plan.is_metered.then(|| warden.start_meter(has_arrived));
     let ended = warden.tell(&FromWarden::Begun(begun)).and_then(|()| warden.obey());
