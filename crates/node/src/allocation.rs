@@ -44,6 +44,10 @@ impl Allocation {
     /// Each is a level of cgroups.
     pub const POOLS_MAX: usize = 8;
 
+    pub fn limits_memory(&self) -> bool {
+        self.pools.iter().any(|it| it.limits.memory_bytes.is_some())
+    }
+
     /// Each pool's key and its limits on that node, which are never above those of an outer pool.
     pub(crate) fn pools_on(&self, node: &str) -> Vec<(u64, Limits)> {
         let narrow = |outer: &mut Limits, pool: &Pool| {

@@ -39,6 +39,44 @@ pub(crate) fn prefer_short_slices(slice: Duration) -> io::Result<()> {
     Ok(())
 }
 
+/// Locks so many bytes for this opening of the file, or says where another's lock on some of them ends.
+pub(crate) fn lock_range(
+    file: &impl AsRawFd,
+    start: u64,
+    bytes: u64,
+) -> io::Result<Result<(), u64>> {
+    loop {
+        match control_range(file, libc::F_OFD_SETLK, libc::F_WRLCK, start, bytes) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            locked => return locked.map(|_| Ok(())),
+        }
+        let other = control_range(file, libc::F_OFD_GETLK, libc::F_WRLCK, start, bytes)?;
+        if i32::from(other.l_type) != libc::F_UNLCK {
+            let end = (other.l_len > 0).then(|| other.l_start as u64 + other.l_len as u64);
+            return Ok(Err(end.unwrap_or(u64::MAX)));
+        }
+    }
+}
+
+pub(crate) fn unlock_ranges(file: &impl AsRawFd) {
+    control_range(file, libc::F_OFD_SETLK, libc::F_UNLCK, 0, 0).ok();
+}
+
+fn control_range(
+    file: &impl AsRawFd,
+    command: i32,
+    kind: i32,
+    start: u64,
+    bytes: u64,
+) -> io::Result<libc::flock> {
+    // SAFETY: `flock` holds only integers, and zeros ask for offsets from the file's start.
+    let mut range: libc::flock = unsafe { zeroed() };
+    (range.l_type, range.l_start, range.l_len) = (kind as _, start as _, bytes as _);
+    // SAFETY: these commands read and write only `range`.
+    check(unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut range) })?;
+    Ok(range)
+}
+
 /// So that descriptors which the node inherited do not reach another user's program.
 pub(crate) fn close_inherited_on_exec() {
     // SAFETY: the call takes only numbers, and closes nothing now.

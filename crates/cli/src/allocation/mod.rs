@@ -129,7 +129,7 @@ impl Grant {
         plan.allocation = self.allocation.clone();
         plan.environment.extend(self.handed_down.iter().map(|it| (VARIABLE.into(), it.into())));
         // Otherwise a kill for want of memory would have no explanation.
-        plan.is_metered |= self.allocation.pools.iter().any(|it| it.limits.memory_bytes.is_some());
+        plan.is_metered |= self.allocation.limits_memory();
         if self.is_slurms {
             plan.is_tied = plan.port().is_none() && plan.input != driftline_stage::Input::Listener;
             // Slurm has chosen them for this machine. On any other they may be another job's.

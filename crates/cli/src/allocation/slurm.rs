@@ -26,7 +26,9 @@ impl Job {
         let Some(id) = variable(JOB_ID).filter(|id| !has_started_cluster(id, dir)) else {
             return Ok(None);
         };
-        let unknown = format!("cannot tell what Slurm has allocated to its job {id}");
+        let unknown = format!(
+            "cannot tell what Slurm has allocated to its job {id} (unset {JOB_ID} to do without)"
+        );
         Self::read(id, variable).map(Some).context(unknown)
     }
 

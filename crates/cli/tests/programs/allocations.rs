@@ -110,11 +110,19 @@ fn stages_share_their_memory_on_each_node_through_moves() {
     moved.finish().expect(137, &["it ran out of memory"]);
 }
 
+#[test]
+fn a_shell_that_goes_on_after_a_kill_for_memory_does_not_succeed() {
+    let rig = Rig::new();
+    let line = format!("echo \"got $({})\"", hog(150));
+    let ended = rig.start("--memory 100MiB", &line).finish();
+    assert_eq!(ended.expect(137, &["it ran out of memory"]), "got \n");
+}
+
 /// A busy machine only widens the gap that this needs.
 #[test]
 fn cores_are_limited() {
     let rig = Rig::new();
-    let spin = "python3 -c 'import time\nwhile time.process_time() < 0.3: pass'";
+    let spin = "python3 -c 'from time import process_time as used\nend = used() + 0.3\nwhile used() < end: pass'";
     rig.start("--cores 0.2 --report=used.json", spin).finish().expect(0, &[]);
     let used = &stages_in(&rig, "used.json")[0];
     assert!(used["elapsed_us"].as_u64().unwrap() > 1_000_000, "{used}");

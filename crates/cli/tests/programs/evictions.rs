@@ -88,6 +88,20 @@ fn make_deletes_the_target_of_an_evicted_recipe_and_leftovers_end() {
 }
 
 #[test]
+fn an_evicted_recipe_is_run_again_if_that_was_asked() {
+    let rig = Rig::new();
+    rig.write("pinned.py", PINNED);
+    rig.write("once", "");
+    let recipe = "echo half >>out; rm once && python3 pinned.py exits; echo whole >>out";
+    let job = Job::start(rig.command("sh --retries 1 --nodes n1,n2 -c").arg(recipe));
+    await_file(&rig, "ready-exits");
+    let node = rig.stage("echo half")["node"].as_str().unwrap().to_owned();
+    rig.ok(&format!("drain {node} --deadline 1h --grace 1h"));
+    job.finish().expect(0, &["was sent SIGTERM", "running the recipe again"]);
+    assert_eq!(fs::read_to_string(rig.path().join("out")).unwrap(), "half\nwhole\n");
+}
+
+#[test]
 fn a_bad_deadline_drains_nothing_and_uncordon_forgets_a_good_one() {
     let rig = Rig::new();
     for flags in [
@@ -99,7 +113,7 @@ fn a_bad_deadline_drains_nothing_and_uncordon_forgets_a_good_one() {
     ] {
         rig.fails(&format!("drain n1 {flags}"), 2, &["error:"]);
     }
-    assert_eq!(rig.list("nodes n1")[0]["state"], rig.list("nodes n2")[0]["state"]);
+    assert_eq!(rig.list("nodes n1")[0]["duty"], "open");
 
     rig.write("pinned.py", PINNED);
     let job = rig.start("--nodes n1", "exec python3 pinned.py ignores");

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustix::fs::AtFlags;
 use serde::{Deserialize, Serialize};
 
-use super::{Branch, Cgroup, JOIN_TRIES};
+use super::{Branch, Cgroup, Directory, JOIN_TRIES};
 
 /// A figure is missing if the node has no cgroup that counts it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,13 +75,12 @@ impl Cgroup {
     }
 
     pub fn is_pooled(&self) -> bool {
-        let limits_memory = |(file, _): &(String, _)| file.starts_with("memory.");
-        self.directories().any(|it| it.is_shared && it.settings.iter().any(limits_memory))
+        self.memory_pools().next().is_some()
     }
 
-    /// How many of `bytes` more the program could have, beside those with which it shares its limits.
-    pub fn memory_room(&self, bytes: u64) -> u64 {
-        let pools = self.directories().filter(|it| it.is_shared);
-        pools.fold(bytes, |bytes, it| crate::memory::room_in(&it.path, bytes))
+    /// Those whose limit on memory it shares with others.
+    pub(super) fn memory_pools(&self) -> impl Iterator<Item = &Directory> {
+        let limits_memory = |(file, _): &(String, _)| file.starts_with("memory.");
+        self.directories().filter(move |it| it.is_shared && it.settings.iter().any(limits_memory))
     }
 }

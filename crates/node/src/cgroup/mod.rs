@@ -6,6 +6,7 @@
 //! kills and removes cgroups. Each is made below the node's own, and so stays within its limits.
 
 mod accounts;
+mod claims;
 mod layout;
 mod parents;
 mod reaper;
@@ -24,6 +25,7 @@ use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 
 pub use self::accounts::Charges;
+pub use self::claims::Claim;
 pub(crate) use self::layout::Terms;
 use self::parents::Parents;
 pub(crate) use self::parents::own_directories;

@@ -8,7 +8,7 @@ use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 use serde::{Deserialize, Serialize};
 
 use super::{Owner, Quota};
-use crate::cgroup::{Cgroup, Charges};
+use crate::cgroup::{Cgroup, Charges, Claim};
 use crate::sys;
 
 /// As whom a program is to run, and within what.
@@ -73,9 +73,9 @@ impl Warrant {
         self.cgroup.is_pooled()
     }
 
-    /// How many of `bytes` more it could have, in its pools.
-    pub fn room_in_pools(&self, bytes: u64) -> u64 {
-        self.cgroup.memory_room(bytes)
+    /// The room in its pools, up to `most`, and a claim on `bytes` of that if they fit.
+    pub fn claim_in_pools(&self, bytes: u64, most: u64) -> io::Result<(u64, Claim)> {
+        self.cgroup.claim(bytes, most)
     }
 
     /// Its `charges` outlast the program for as long as these are open.

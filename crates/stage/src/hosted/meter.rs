@@ -42,6 +42,10 @@ impl Meter {
         self.usage.charges = self.earlier.map_or(here, |it| it.followed_by(here));
     }
 
+    pub fn has_memory_kills(&self) -> bool {
+        self.usage.charges.memory_kills > 0
+    }
+
     pub fn on_moved(&mut self) {
         self.earlier = Some(self.usage.charges);
         self.usage.moves = self.usage.moves.saturating_add(1);

@@ -9,6 +9,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use driftline_node::Claim;
 use rustix::event::PollFlags;
 use rustix::process::Pid;
 
@@ -42,7 +43,8 @@ impl Warden {
         tunnel: OwnedFd,
         library: Option<Installed>,
     ) -> io::Result<()> {
-        let room = self.check_welcome(&tree.paths, tree.scratch.as_deref(), tree.memory_bytes)?;
+        let (room, _claim) =
+            self.check_welcome(&tree.paths, tree.scratch.as_deref(), tree.memory_bytes)?;
         let criu = Criu::new(&self.user, &self.findings, room)?;
         self.start_stat_server()?;
         given.extend(self.take_files(tree)?);
@@ -90,13 +92,14 @@ impl Warden {
         self.settle(tree, &inodes, library).map(|()| self.adopt_root(tree.root, group))
     }
 
-    /// Fails unless a program with these needs may be here. Returns the most memory that it may take.
+    /// Fails unless a program with these needs may be here. Returns the most memory that it may take, and
+    /// a claim to keep until it has come.
     pub(crate) fn check_welcome(
         &self,
         paths: &Paths,
         scratch: Option<&Path>,
         memory_bytes: u64,
-    ) -> io::Result<u64> {
+    ) -> io::Result<(u64, Claim)> {
         self.cell.check_movable()?;
         self.user.check_confined()?;
         self.paths.check_covers(paths).map_err(io::Error::other)?;
@@ -203,9 +206,9 @@ impl Warden {
     }
 
     /// The most that an image may take here, if that is enough.
-    fn room_for(&self, needed: u64) -> io::Result<u64> {
+    fn room_for(&self, needed: u64) -> io::Result<(u64, Claim)> {
         let (free, quota) = (memory_available()?, self.user.warrant.memory_bytes_max());
-        let pooled = self.user.warrant.room_in_pools(free);
+        let (pooled, claim) = self.user.warrant.claim_in_pools(needed, free)?;
         let (room, limit) = match quota {
             Some(quota) if quota < pooled => (quota, "the target's --quota-program-memory allows"),
             _ if pooled < free => (pooled, "its limit on memory leaves, on the target,"),
@@ -217,7 +220,7 @@ impl Warden {
                 format!("it has {needed} MiB in memory and in $TMPDIR, and {limit} {room} MiB");
             return Err(io::Error::other(why));
         }
-        Ok(room)
+        Ok((room, claim))
     }
 
     pub(crate) fn fetch(

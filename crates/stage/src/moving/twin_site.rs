@@ -35,7 +35,7 @@ impl Warden {
         self.twins_tunnel = Some(tunnel.try_clone()?);
         let (streams, mut tunnel) = (self.plumb(plan)?, Tunnel::new(tunnel)?);
         let outline: Outline = tunnel.receive_value(self)?;
-        let room =
+        let (room, _claim) =
             self.check_welcome(&outline.paths, outline.scratch.as_deref(), outline.memory_bytes)?;
         // Unmounting would wait for every processor, just as the program needs its warden. It ends up empty.
         let images = ManuallyDrop::new(Images::new(self.user.ids(), room)?);

@@ -156,7 +156,8 @@ impl Supervision<'_> {
     }
 
     fn on_all_exited(&mut self, progress: &mut Progress) {
-        if progress.exits[&0].is_some() {
+        // An evicted recipe has exited, but its fragments are those of a lost one.
+        if progress.exits[&0].is_some() && !self.crew.has_evicted_member {
             self.invalidate_fragments();
             std::mem::take(&mut progress.invalidated).repeat();
         }
