@@ -70,3 +70,17 @@ To another machine such a job is still refused, as a caller of its machine's own
 
 Version 2 was tried in the emulated machine of `scripts/test-in-vm`, on Linux 6.1. With a node alone in a delegated cgroup, as under the unit, both limits and the report held for root and for an ordinary user, and no cgroup was left.
 Of three tests of `allocations::` that finished there, two passed. `cores_are_limited` lost its stage's node once, while the host's load was about 300. That run kept no log, so the cause is not known.
+
+## An independent test
+
+It ran on real nodes of one machine, under cgroups of version 1, while the machine's load was about 200.
+
+| found | cause, and what was done |
+| --- | --- |
+| Under `--memory`, `hog \| cat >>out` as a recipe, and `x=$(hog); echo $x`, gave a warning and the status 0. Make kept the half-made target. | The shell goes on after a killed child. A stage with a limit and a kill now has 137 in place of 0, which also makes a FIFO's readers and a worker's client hear of a loss. A stage with no such limit keeps bash's status. |
+| Two stages of 55 MiB moved at once to a third, under a limit of 160 MiB. The kernel killed the third, in three runs of three. | Each saw the same room. An arrival now claims its bytes, as a lock on a range of one of the pool's files. To let one arrive at a time was rejected: waiting would lengthen a freeze, and refusing would count against a movable stage at a drain's deadline. |
+| An evicted recipe was not run again under `--retries`, and nothing said why. | It had exited, so its record of written files was dropped as for any recipe that ends. |
+| A stage whose chosen node has just died or paused fails with 125, though its list has another open node. | Open. A refused start falls back only to the caller's node. The guide said otherwise, and was corrected. |
+
+These held: `balance` with an idle node outside the list, drains with a deadline of movable stages and of a job that runs make, a service stored by `c7121f03`,
+a detached service's limits through a restart of its node and of all nodes, the reset of an evicted worker's connection, the loss that an evicted writer's FIFO shows, nodes that are not root, and about twenty odd values for the flags.
