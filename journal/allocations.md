@@ -84,3 +84,6 @@ It ran on real nodes of one machine, under cgroups of version 1, while the machi
 
 These held: `balance` with an idle node outside the list, drains with a deadline of movable stages and of a job that runs make, a service stored by `c7121f03`,
 a detached service's limits through a restart of its node and of all nodes, the reset of an evicted worker's connection, the loss that an evicted writer's FIFO shows, nodes that are not root, and about twenty odd values for the flags.
+
+`allocations::a_report_adds_up_…` failed once, for a missing figure. Nodes of an older build were starting on that machine, and their sweeps ignore the lock on a metered cgroup.
+Of 284 short stages beside those, 10 had no CPU time. Of 276 in a cgroup of their own, beside starting nodes of this build, none lacked a figure.
