@@ -87,3 +87,5 @@ a detached service's limits through a restart of its node and of all nodes, the 
 
 `allocations::a_report_adds_up_…` failed once, for a missing figure. Nodes of an older build were starting on that machine, and their sweeps ignore the lock on a metered cgroup.
 Of 284 short stages beside those, 10 had no CPU time. Of 276 in a cgroup of their own, beside starting nodes of this build, none lacked a figure.
+
+The first fix for `--retries` failed its own test in six runs of eight on three busy cores. The shell died of the warning before its child did, and make was given the status at once, as for any recipe that leaves something running. An evicted recipe is now waited for whole.

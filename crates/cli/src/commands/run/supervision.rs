@@ -88,6 +88,10 @@ impl Supervision<'_> {
 
     /// For when a stage has left something running.
     fn is_status_due(&self, progress: &Progress) -> bool {
+        // What is left of an evicted recipe may yet write its target, and the drain is about to end it.
+        if self.is_recipe && self.crew.has_evicted_member {
+            return false;
+        }
         // The output can tell of a loss before the stage's socket does.
         let is_judged = |is_cut_short: bool| !is_cut_short || self.status(progress).is_none();
         progress.is_impatient
