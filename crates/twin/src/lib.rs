@@ -8,6 +8,7 @@
 
 pub mod injection;
 mod memory;
+mod own_files;
 pub mod procfs;
 pub mod puppets;
 pub mod script;
@@ -19,8 +20,11 @@ mod wire;
 mod witness;
 
 use std::io::{self, Read, Write};
+use std::os::fd::OwnedFd;
+use std::path::Path;
 
 pub use self::injection::Injector;
+pub use self::own_files::OwnFiles;
 pub use self::script::{Outcome, Script};
 pub use self::source::{Figures, Source, Stop};
 pub use self::state::{Overruns, Portrait, ReaderlessPipes};
@@ -42,6 +46,15 @@ pub fn ask_usages(script: &mut Script) -> impl Fn(&Outcome) -> Usages + use<> {
     move |done| places.map(|it| done.words(it))
 }
 
+/// The call fails with `EBUSY` if the process has its new memory locked, as after `mlockall`.
+pub fn ask_locked_future(script: &mut Script) -> script::Call {
+    let kind = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+    let page = script.call(libc::SYS_mmap, args![0, 1, 0, kind, -1, 0]);
+    let synced = script.try_call(libc::SYS_msync, args![page, 1, libc::MS_INVALIDATE]);
+    script.call(libc::SYS_munmap, args![page, 1]);
+    synced
+}
+
 /// The program that is to be copied, as its tracer has it. Reads and writes go through the tunnel to the target.
 pub trait Original: Read + Write {
     /// Stops every thread.
@@ -60,6 +73,10 @@ pub trait Original: Read + Write {
     /// has mapped. Whoever reads a process's memory as it ends keeps those files busy, so a small one is read only in stops.
     fn keeps_file_busy(&self, _process: Thread) -> bool {
         false
+    }
+
+    fn own_files(&self) -> Option<&OwnFiles> {
+        None
     }
 
     /// The inode of the peer of the Unix socket with this inode, unless that has been closed.
@@ -91,4 +108,9 @@ pub trait Original: Read + Write {
 pub trait Site: Read + Write {
     /// Answers any call of the twin's that a seccomp filter has reported. It must not wait, nor reap.
     fn answer_calls(&mut self);
+
+    /// Opens a regular file of the twin's user, although its mode forbids that. The path is another node's word.
+    fn open_as_owner(&mut self, _path: &Path, _flags: i32) -> io::Result<OwnedFd> {
+        Err(io::ErrorKind::PermissionDenied.into())
+    }
 }

@@ -294,7 +294,9 @@ impl Source {
                 None => newborn.push(Thread(process[0].0)),
             }
         }
-        let memories = original.inject_all(&newborn, |all| Sender::new_all(all, self.can_track))?;
+        let own = original.own_files().cloned();
+        let memories = original
+            .inject_all(&newborn, |all| Sender::new_all(all, self.can_track, own.as_ref()))?;
         self.memories.extend(newborn.iter().map(|it| it.0).zip(memories));
         if self.state.is_none() {
             self.outbox.post(&Order::Vdso(memory::vdso_digest()?))?;

@@ -45,11 +45,11 @@ impl Twin {
         let is_filled = self.puppets.processes().eq(self.memories.keys().copied());
         let moment = self.moment.filter(|_| is_filled).ok_or(io::ErrorKind::InvalidData)?;
         self.memories.values_mut().try_for_each(|it| it.complete(&self.puppets, site))?;
-        let give_landmarks = |process, script: &mut _, next_file| {
+        let give_memory = |process, script: &mut _, next_file| {
             let memory = self.memories.get(&process).ok_or(io::ErrorKind::InvalidData)?;
-            memory.give_landmarks(script, next_file)
+            memory.give_rest(script, next_file)
         };
-        let threads = self.builder.finish(moment, more, give_landmarks, &mut self.puppets, site)?;
+        let threads = self.builder.finish(moment, more, give_memory, &mut self.puppets, site)?;
         self.puppets.cut_strings().map(|()| threads)
     }
 
@@ -73,7 +73,7 @@ impl Twin {
                 Order::Layout(pid, layout) => self.lay_out(Thread(pid), *layout, site)?,
                 Order::Pages(pid, pages) => {
                     let memory =
-                        self.memories.get(&Thread(pid)).ok_or(io::ErrorKind::InvalidData)?;
+                        self.memories.get_mut(&Thread(pid)).ok_or(io::ErrorKind::InvalidData)?;
                     let bytes = &mut chunk[..(pages.pages().min(CHUNK_PAGES) * PAGE) as usize];
                     site.read_exact(bytes)?;
                     memory.write(&pages, bytes)?;

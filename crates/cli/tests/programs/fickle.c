@@ -14,9 +14,9 @@
 #define EACH(it, count) for (long it = 0; it < (count); it++)
 
 typedef unsigned long u64;
-enum { PAGE = 4096, PAGES = 600, WORKERS = 6, CHILDREN = 3, BLOCK = 1 << 16, BLOCKS = 48, MILLISECOND = 1000000 };
+enum { PAGE = 4096, PAGES = 600, WORKERS = 6, CHILDREN = 3, BLOCK = 1 << 16, BLOCKS = 48, VIEW_PAGES = 8, MILLISECOND = 1000000 };
 enum { BOTH = PROT_READ | PROT_WRITE, PLAIN = MAP_PRIVATE | MAP_ANONYMOUS };
-enum { TABLE, WORK, FILES, FAMILY, WAITS, SUBJECTS };
+enum { TABLE, WORK, FILES, FAMILY, VIEWS, WAITS, SUBJECTS };
 
 // This much outlasts an `execve`, in the environment.
 static struct { u64 seed, steps, digests[SUBJECTS]; } kept;
@@ -90,6 +90,36 @@ static void save_file(void) {
     if (!draw(4)) CHECK(!unlink(checkpoint));
 }
 
+// A file is mapped both ways, and loses its name or its descriptor sooner or later. A child writes to it too.
+static void change_views(void) {
+    static struct { char *shared, *private; int file, has_name; } all[2];
+    int which = draw(2), at = draw(VIEW_PAGES) * PAGE, size = VIEW_PAGES * PAGE;
+    char name[sizeof checkpoint + 9];
+    typeof(*all) *it = all + which;
+    sprintf(name, "%s-%d", checkpoint, which);
+    if (it->shared && !draw(5)) munmap(it->shared, size), munmap(it->private, size), close(it->file), it->shared = 0;
+    if (!it->shared) {
+        unlink(name), it->has_name = 1, it->file = open(name, O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+        CHECK(!ftruncate(it->file, size));
+        it->shared = mmap(0, size, BOTH, MAP_SHARED, it->file, 0), it->private = mmap(0, size, BOTH, MAP_PRIVATE, it->file, 0);
+    }
+    if (it->has_name && !draw(2)) CHECK(!unlink(name)), it->has_name = 0;
+    if (!draw(4)) close(it->file), it->file = -1;
+    pid_t child = fork();
+    if (!child) dawdle(10), it->shared[at]++, _exit(0);
+    CHECK(waitpid(child, 0, 0) == child);
+    for (int turns = 1 + draw(8); turns--; dawdle(4)) {
+        char *page = it->private + draw(VIEW_PAGES) * PAGE;
+        int how = draw(6);
+        if (how == 0) see(VIEWS, madvise(page, PAGE, MADV_DONTNEED));
+        else if (how == 1) CHECK(!mlock(page, PAGE));
+        else if (how == 2) CHECK(!munlock(it->private, size));
+        else ++*page, it->shared[draw(VIEW_PAGES) * PAGE] += 3;
+        EACH(page, VIEW_PAGES) see(VIEWS, it->shared[page * PAGE]), see(VIEWS, it->private[page * PAGE]);
+    }
+    if (it->file >= 0) CHECK(pread(it->file, block, 1, at) == 1), see(VIEWS, *block);
+}
+
 // A child ends at once, and is waited for only when its turn comes again.
 static void change_family(void) {
     pid_t *child = &children[draw(CHILDREN)];
@@ -132,7 +162,7 @@ static void begin_anew(void) {
 
 int main(int count, char **given) {
     void (*changes[])(void) = {count_in_table, reshape_table, reshape_table, reshape_table, employ_workers, save_file,
-                               change_family, wait_awhile, change_way, call_move_off, begin_anew};
+                               change_family, change_views, wait_awhile, change_way, call_move_off, begin_anew};
     arguments = given, is_hurried = count > 3, kept.seed = atol(given[1]);
     if (getenv("KEPT")) EACH(it, sizeof kept) sscanf(getenv("KEPT") + 2 * it, "%2hhx", (char *)&kept + it);
     snprintf(checkpoint, sizeof checkpoint, "%s/checkpoint-%s", given[2], given[1]);
@@ -146,5 +176,6 @@ int main(int count, char **given) {
         EACH(subject, SUBJECTS) printf("%08lx%c", kept.digests[subject] >> 32, subject == WAITS ? '\n' : ' ');
         kept.steps++, changes[draw(sizeof changes / sizeof *changes)]();
     }
+    EACH(it, 2) sprintf(block, "%s-%ld", checkpoint, it), unlink(block);
     unlink(checkpoint);
 }

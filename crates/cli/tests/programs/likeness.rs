@@ -110,6 +110,51 @@ assert libc.syscall(324, 8, 0, 0) == 0 and open('/proc/self/oom_score_adj').read
 }
 
 #[test]
+fn a_twin_has_the_files_that_have_no_name_or_a_forbidding_mode_and_its_locked_memory() {
+    let rig = open_to_all();
+    for code in [
+        // Semaphores, of which one is held, one is awaited, and one is used afterwards.
+        "import multiprocessing as it
+count, gate = it.Semaphore(5), it.Lock(); gate.acquire()
+child = it.Process(target=lambda: (count.acquire(), gate.acquire(), count.release(), count.release()))
+with it.Pool(2) as pool:
+    child.start(); pause(); gate.release(); child.join()
+    assert count.get_value() == 6 and pool.map(abs, range(-9, 0)) == [*range(9, 0, -1)]",
+        // Two openings of a removed file, a lock, a hole, and a mode by which nobody could open it.
+        "os.chdir(tmp); files = [os.open('f', os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW), os.open('f', os.O_WRONLY | os.O_APPEND)]
+os.pwrite(files[0], b'end', 1 << 20); os.write(files[0], b'start'); fcntl.flock(files[1], fcntl.LOCK_EX); os.chmod('f', 0); os.remove('f')
+facts = lambda it: (tuple(it), it.st_blocks, it.st_mtime_ns, it.st_ctime_ns)
+look = lambda: [(facts(os.fstat(it)), fcntl.fcntl(it, fcntl.F_GETFL), os.lseek(it, 0, 1), libc.flock(files[0], 6)) for it in files]
+was = look(); pause(); assert look() == was and not os.listdir() and not os.listdir('../deleted')
+os.write(files[1], b'!'); assert os.pread(files[0], 9, 1 << 20) == b'end!' and os.pread(files[0], 6, 0) == b'start\\0'",
+        // A private page is the mapping's own, and the others follow the file. Only one of the names is left.
+        "os.chdir(tmp); open('f', 'wb').write(b'a' * 8192); os.link('f', 'g'); libc.mmap.restype = ctypes.c_void_p
+def map(name, kind):
+    with open(name, 'r+b') as it: return (ctypes.c_char * 8192).from_address(libc.mmap(None, 8192, 3, kind, it.fileno(), 0))
+views = [map(name, kind) for name in 'fg' for kind in (2, 1)]; os.remove('f'); views[0][0] = b'p'; views[2][0] = b'q'; pause()
+views[1][0] = views[3][4096] = b'b'; assert [it[::4096] for it in views] == [b'pb', b'bb', b'qb', b'bb']
+assert open('g', 'rb').read()[::4096] == b'bb' and os.stat('g').st_nlink == 1",
+        // A program that it has put there.
+        "import shutil; cat = subprocess.Popen([shutil.copy('/bin/cat', tmp), '-u'], 0, stdin=-1, stdout=-1)
+cat.stdin.write(b'1'); cat.stdout.read(1); pause()
+assert os.readlink(f'/proc/{cat.pid}/exe') == f'{tmp}/cat' and cat.communicate(b'2')[0] == b'2'",
+        // As git writes a pack.
+        "names = [f'{tmp}/pack', 'pack']; files = [os.open(it, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o444) for it in names]
+look = lambda: [(tuple(os.fstat(it)), fcntl.fcntl(it, fcntl.F_GETFL)) for it in files]
+for it in files: os.write(it, b'one')
+was = look(); pause(); assert look() == was
+for it, name in zip(files, names): os.write(it, b'two'); assert open(name).read() == 'onetwo' and libc.open(name.encode(), 2) < 0",
+        "pages = mmap.mmap(-1, 5 * 4096, mmap.MAP_PRIVATE); start = ctypes.addressof(ctypes.c_char.from_buffer(pages)); pages[4096] = 7
+at = lambda page: ctypes.c_void_p(start + 4096 * page); assert libc.mlock(at(1), 4096) == libc.mlock2(at(3), 4096, 1) == 0
+look = lambda: [{'lo', 'lf'} & {*line.split()} for line in open('/proc/self/smaps') if ' lo ' in line]
+was = look(); pause(); assert look() == was and len(was) == 2 and pages[4096] == 7
+assert [libc.msync(at(it), 4096, 2) for it in range(5)] == [0, -1, 0, -1, 0]",
+    ] {
+        moves_saying(&rig, code, BY_TWIN);
+    }
+}
+
+#[test]
 fn what_a_twin_would_lack_goes_by_criu_with_the_reason() {
     let rig = open_to_all();
     for (code, reason) in [
@@ -117,6 +162,7 @@ fn what_a_twin_would_lack_goes_by_criu_with_the_reason() {
         ("pair = socket.socketpair(); pair[0].setsockopt(1, 18, 5)", "has set option 18"),
         ("os.memfd_create('notes')", "/memfd:notes"),
         ("file = open('/proc/self/statm')", "/statm open"),
+        ("libc.mlockall(2)", "locks all its new memory"),
         ("libc.timerfd_create(1, 0)", "a timerfd that is idle"),
         ("libc.syscall(222, 2, None, bytes(bytearray(8)))", "a timer on processor time"),
     ] {

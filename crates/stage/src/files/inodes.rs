@@ -28,7 +28,9 @@ pub(crate) type Bind<'a> = &'a mut dyn FnMut(u64, &Path) -> io::Result<bool>;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Inodes {
     named: BTreeMap<u64, Inode>,
-    /// Files without a name get new numbers. Those must be above every old one, or
+    /// Those that a twin is to find in `Scratch::nameless`. They are among the `named` too, perhaps without a path.
+    nameless: BTreeSet<u64>,
+    /// Other files without a name get new numbers. Those must be above every old one, or
     /// a program could take one of them for another file that it remembers.
     highest: u64,
     /// They are listed here since they come with the bulk of a move, and not in its state.
@@ -127,6 +129,15 @@ impl Asides {
             let place = if is_directory { fs::rename } else { fs::hard_link };
             place(self.path(number), self.directory.join(path))?;
         }
+        for &number in &inodes.nameless {
+            let path = scratch.nameless().join(number.to_string());
+            fs::hard_link(self.path(number), &path)?;
+            if path.symlink_metadata()?.ino() != number {
+                return Err(io::Error::other(
+                    "a removed file in its $TMPDIR would not keep its inode number",
+                ));
+            }
+        }
         let mut files = self.made.iter().filter(|(_, is_directory)| !**is_directory);
         files.try_for_each(|(&number, _)| fs::remove_file(self.path(number)))?;
         inodes.check(&scratch.tmpdir())
@@ -181,6 +192,20 @@ impl Inodes {
             ));
         }
         Ok((inodes, all))
+    }
+
+    pub fn add_nameless(&mut self, numbers: BTreeSet<u64>) {
+        for &number in &numbers {
+            self.named.entry(number).or_insert(Inode { kind: Kind::File, paths: Vec::new() });
+        }
+        self.nameless = numbers;
+    }
+
+    /// Once the twin has them. The caller must have only the user's rights.
+    pub fn remove_nameless(&self, scratch: &Scratch) -> io::Result<()> {
+        self.nameless
+            .iter()
+            .try_for_each(|it| fs::remove_file(scratch.nameless().join(it.to_string())))
     }
 
     pub fn has_socket(&self) -> bool {

@@ -20,6 +20,7 @@ pub(crate) mod locks;
 pub(crate) mod mask;
 mod mask_server;
 pub(crate) mod mounts;
+pub(crate) mod nameless;
 pub(crate) mod paths;
 mod private_places;
 pub(crate) mod reads;

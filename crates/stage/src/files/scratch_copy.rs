@@ -2,7 +2,7 @@
 //!
 //! Each round sends the pieces whose digests have changed. A large file is not even read again if it is known to
 //! be untouched: the kernel has reported no write and no close after writing, and at both rounds the program had
-//! it neither mapped nor open for writing. Any other change takes an opening for writing that has come and gone,
+//! it neither mapped as shared nor open for writing. Any other change takes an opening for writing that has come and gone,
 //! or a call that the kernel reports. `inodes` makes the files, and `attributes` completes them.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,6 +43,8 @@ pub(crate) struct Packer {
     watches: BTreeMap<i32, u64>,
     /// As of the last `look`.
     untouched: BTreeSet<u64>,
+    /// Those of `nameless` that go in the next round.
+    pub nameless: BTreeMap<u64, File>,
 }
 
 /// What the target has of a file: the length and the digest of each piece, by its offset, and holes elsewhere.
@@ -121,7 +123,13 @@ impl Packer {
         tunnel: &mut Tunnel,
         wait: &mut impl Wait,
     ) -> io::Result<u64> {
+        let nameless = std::mem::take(&mut self.nameless);
+        let mut files = BTreeMap::from_iter(nameless.keys().map(|&it| (it, Path::new(""))));
+        files.extend(inodes.files());
         let open = |inode, path: &Path| {
+            if let Some(file) = nameless.get(&inode) {
+                return file.try_clone().map(Some);
+            }
             let (flags, way) = (OFlags::NONBLOCK | OFlags::CLOEXEC, ResolveFlags::NO_SYMLINKS);
             let file = user
                 .with_file_rights(|| openat2(CWD, tmpdir.join(path), flags, Mode::empty(), way));
@@ -136,9 +144,9 @@ impl Packer {
         };
         let (mut updates, mut paths, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
         // The target removes the others.
-        let listed = BTreeSet::from_iter(inodes.files().map(|it| it.0));
-        self.sent.retain(|it, _| listed.contains(it));
-        for (inode, path) in inodes.files().filter(|it| !self.untouched.contains(&it.0)) {
+        self.sent.retain(|it, _| files.contains_key(it));
+        self.untouched.retain(|it| self.sent.contains_key(it));
+        for (inode, path) in files.into_iter().filter(|it| !self.untouched.contains(&it.0)) {
             let Some(file) = open(inode, path)? else {
                 self.watches.retain(|_, it| *it != inode);
                 continue;
@@ -148,7 +156,7 @@ impl Packer {
             paths.push(path);
         }
         tunnel.queue(&Part::Files)?;
-        tunnel.queue_value(&(inodes, &updates))?;
+        tunnel.queue_value(&(inodes, BTreeSet::from_iter(nameless.keys()), &updates))?;
         let mut total = 0;
         for (Update { inode, pieces, .. }, path) in
             updates.into_iter().zip(paths).filter(|it| !it.0.pieces.is_empty())
@@ -215,7 +223,9 @@ impl Warden {
         tunnel: &mut Tunnel,
         sockets: &SavedSockets,
     ) -> io::Result<Inodes> {
-        let (inodes, updates): (Inodes, Vec<Update>) = tunnel.receive_value(self)?;
+        let (mut inodes, nameless, updates): (Inodes, _, Vec<Update>) =
+            tunnel.receive_value(self)?;
+        inodes.add_nameless(nameless);
         let scratch = self.scratch.as_ref().ok_or_else(|| io::Error::other("it has no $TMPDIR"))?;
         let mut bind = |inode, path: &_| {
             self.sockets.bind_in_tmpdir(sockets, inode, &scratch.programs_path(path))
@@ -303,7 +313,7 @@ fn read(file: &File, (offset, length): (u64, u64), buffer: &mut Vec<u8>) -> io::
     }
 }
 
-/// Of all that the process has mapped, or open for writing, on any file system.
+/// Of all that the process has mapped as shared, or open for writing, on any file system.
 fn writable_inodes(pid: i32) -> Vec<u64> {
     let links = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
     // The mode of such a link is that in which the file was opened.
@@ -311,7 +321,8 @@ fn writable_inodes(pid: i32) -> Vec<u64> {
     let open =
         written.flat_map(|it| statx(CWD, it.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO));
     let maps = fs::read(format!("/proc/{pid}/maps")).unwrap_or_default();
-    open.map(|it| it.stx_ino).chain(Mapping::all_in(&maps).map(|it| it.inode)).collect()
+    let mapped = Mapping::all_in(&maps).filter(Mapping::is_shared);
+    open.map(|it| it.stx_ino).chain(mapped.map(|it| it.inode)).collect()
 }
 
 #[cfg(test)]

@@ -49,7 +49,7 @@ const ONE_KERNELS: [i64; 5] = [
 pub(crate) struct Stopped {
     pub tree: Tree,
     pub piped: Vec<Piped>,
-    holdings: Holdings,
+    pub holdings: Holdings,
     /// It was inspected before this stop, which is enough only with the checks that a twin makes in it.
     was_inspected_ahead: bool,
     pub files: Files,

@@ -64,6 +64,8 @@ pub(crate) struct Holdings {
     pub shared_programs: BTreeMap<i32, PathBuf>,
     /// It has files in `TMPDIR`, with or without a name.
     pub uses_tmpdir: bool,
+    /// Some of those, open or mapped, have lost their names.
+    pub has_own_nameless: bool,
     /// The highest inode number of those that are open.
     pub highest_inode: u64,
     /// The files that it has locked through a descriptor, as `Mapping::identity` names them.
@@ -284,7 +286,11 @@ impl Rules<'_> {
         let path = old_path.unwrap_or(&path).clone();
         let writes = flags.intersects(OFlags::ACCMODE);
         let (is_own, shown) = (self.is_own(&path), path.display());
-        let is_in_tmpdir = self.scratch.is_some_and(|it| it.has_in_tmpdir(&path));
+        // An earlier move has made such a file anew, outside `TMPDIR`.
+        let is_own_nameless = is_own && file.stx_nlink == 0;
+        let is_in_tmpdir =
+            is_own_nameless || self.scratch.is_some_and(|it| it.has_in_tmpdir(&path));
+        held.has_own_nameless |= is_own_nameless;
         if is_in_tmpdir {
             (held.uses_tmpdir, held.highest_inode) = (true, held.highest_inode.max(file.stx_ino));
         }
@@ -386,6 +392,7 @@ impl Rules<'_> {
                 .judge_path("has mapped", path, access == "rw-s", held)
                 .filter(|_| path != "/dev/zero");
         }
+        held.has_own_nameless |= self.is_own(path);
         let name = path.to_string_lossy();
         let is_anonymous = name == "/dev/zero" || self.shared_memory.contains(&mapping.identity());
         let is_memory =

@@ -31,6 +31,11 @@ impl<'a> Mapping<'a> {
         self.path == "/memfd:CRIUMFD"
     }
 
+    pub fn device_number(&self) -> u64 {
+        let (major, minor) = self.device.split_once(':').unwrap_or_default();
+        libc::makedev(hexadecimal(major) as u32, hexadecimal(minor) as u32)
+    }
+
     /// The file as the kernel's lists of locks name it.
     pub fn identity(&self) -> String {
         format!("{}:{}", self.device, self.inode)

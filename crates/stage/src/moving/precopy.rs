@@ -11,7 +11,7 @@ use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use driftline_twin::{Injector, Original, Source, Stop};
+use driftline_twin::{Injector, Original, OwnFiles, Source, Stop};
 use rustix::event::PollFlags;
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ use super::transfer::{Part, Tunnel, Wait};
 use crate::Paths;
 use crate::files::devices::Devices;
 use crate::files::inodes::Inodes;
+use crate::files::nameless;
 use crate::files::scratch::Scratch;
 use crate::files::scratch_copy::Packer;
 use crate::protocol::leash::{FromWarden, ToWarden};
@@ -59,6 +60,7 @@ pub(crate) struct Precopy {
     source: Option<Source>,
     findings: Findings,
     packer: Packer,
+    own_files: Option<OwnFiles>,
     /// See `NodesProc::keep_locks_at_hand`.
     lock_reader: Option<UnixStream>,
 }
@@ -75,6 +77,7 @@ struct Sitter<'a> {
     tunnel: &'a mut Tunnel,
     findings: &'a mut Findings,
     packer: &'a mut Packer,
+    own_files: Option<&'a OwnFiles>,
     /// It was held before this began, for a move that was postponed.
     stays_held: bool,
 }
@@ -145,10 +148,13 @@ impl Warden {
 
     /// Sends the rest of the program, and says whether it has gone to its twin.
     pub(crate) fn finish_precopy(&mut self, stopped: &Stopped) -> io::Result<bool> {
-        let Stopped { tree, piped, .. } = stopped;
+        let Stopped { tree, piped, holdings, .. } = stopped;
         let sent = self.with_twin(|source, sitter| {
             if tree.sockets.needs_free_pids() {
                 return Err(io::Error::other("it has sockets that lead to itself, or are unused"));
+            }
+            if holdings.has_own_nameless {
+                sitter.open_nameless()?;
             }
             let figures = source.finish(sitter, tree.external_names())?;
             sitter.tunnel.send_value(&(tree, piped), &mut sitter.duty)?;
@@ -176,13 +182,29 @@ impl Warden {
         let mut precopy = self.precopy.take();
         let mut result = Ok(None);
         if let Some(Precopy {
-            attempt, tunnel: Some(tunnel), source: slot, findings, packer, ..
+            attempt,
+            tunnel: Some(tunnel),
+            source: slot,
+            findings,
+            packer,
+            own_files,
+            ..
         }) = &mut precopy
             && let Some(source) = slot
         {
             let duty = Duty { attempt: Attempt(self, *attempt), is_frozen: true };
-            result = work(source, &mut Sitter { duty, tunnel, findings, packer, stays_held: true })
-                .map(Some);
+            result = work(
+                source,
+                &mut Sitter {
+                    duty,
+                    tunnel,
+                    findings,
+                    packer,
+                    own_files: own_files.as_ref(),
+                    stays_held: true,
+                },
+            )
+            .map(Some);
             slot.take_if(|_| result.is_err());
         }
         self.precopy = precopy;
@@ -213,6 +235,7 @@ impl Precopy {
             self.lock_reader = Some(warden.nodes_proc.keep_locks_at_hand(&mut warden.cell)?);
         }
         drop(holdings);
+        self.own_files = warden.scratch.as_ref().map(nameless::own_files).transpose()?;
         let preparer = prepare_machine(&mut warden.cell)?;
         let stays_held = warden.threads.is_holding();
         let mut duty = Duty { attempt: Attempt(warden, self.attempt), is_frozen: false };
@@ -238,8 +261,9 @@ impl Precopy {
         }
         let mut source = Source::new(outline.root, outline.stream_names);
         drop(preparer);
-        let Self { findings, packer, .. } = self;
-        Sitter { duty, tunnel, findings, packer, stays_held }.copy_ahead(&mut source)?;
+        let Self { findings, packer, own_files, .. } = self;
+        Sitter { duty, tunnel, findings, packer, own_files: own_files.as_ref(), stays_held }
+            .copy_ahead(&mut source)?;
         self.source = Some(source);
         Ok(())
     }
@@ -270,7 +294,11 @@ impl Sitter<'_> {
 
     /// Returns how many bytes it has sent.
     fn copy_files(&mut self) -> io::Result<u64> {
-        if !self.duty.attempt.0.scratch.as_ref().map_or(Ok(false), Scratch::has_files)? {
+        let (warden, own) = (&*self.duty.attempt.0, self.own_files);
+        let processes = warden.cell.processes()?;
+        if !warden.scratch.as_ref().map_or(Ok(false), Scratch::has_files)?
+            && own.is_none_or(|it| nameless::find(it, processes).is_empty())
+        {
             return Ok(0);
         }
         self.hold()?;
@@ -282,8 +310,17 @@ impl Sitter<'_> {
             return self.release().map(|()| 0);
         }
         self.packer.watch(&inodes, &tmpdir, warden.cell.processes()?);
+        self.open_nameless()?;
         self.release()?;
         self.packer.send((&inodes, false), (&tmpdir, &user), self.tunnel, &mut self.duty)
+    }
+
+    /// For the next round of files. The program must be held.
+    fn open_nameless(&mut self) -> io::Result<()> {
+        if let Some(own) = self.own_files {
+            self.packer.nameless = nameless::open(own, self.duty.attempt.0.cell.processes()?)?;
+        }
+        Ok(())
     }
 }
 
@@ -386,6 +423,10 @@ impl Original for Sitter<'_> {
         };
         !firsts.contains(&process.0)
             && (program(process.0).is_some_and(may_be_written) || maps_for_writing())
+    }
+
+    fn own_files(&self) -> Option<&OwnFiles> {
+        self.own_files
     }
 
     fn peer_of(&self, socket: u64) -> io::Result<Option<u64>> {

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use driftline_twin::args;
 use driftline_twin::script::{Call, Data, Outcome, Script};
+use driftline_twin::{args, ask_locked_future};
 use serde::{Deserialize, Serialize};
 
 use super::threads::Threads;
@@ -115,14 +115,7 @@ impl Kind {
             Self::TimerSlack => (libc::SYS_prctl, args![libc::PR_GET_TIMERSLACK]),
             Self::MemoryErrors => (libc::SYS_prctl, args![libc::PR_MCE_KILL_GET]),
             Self::WritableCode => (libc::SYS_prctl, args![PR_GET_MDWE]),
-            // New memory is locked only after `mlockall`, and then this `msync` fails.
-            Self::LockedFuture => {
-                let kind = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
-                let page = script.call(libc::SYS_mmap, args![0, 1, 0, kind, -1, 0]);
-                let synced = script.try_call(libc::SYS_msync, args![page, 1, libc::MS_INVALIDATE]);
-                script.call(libc::SYS_munmap, args![page, 1]);
-                return Question(self, synced, memory);
-            }
+            Self::LockedFuture => return Question(self, ask_locked_future(script), memory),
         };
         Question(self, script.try_call(number, arguments), memory)
     }

@@ -3,16 +3,19 @@
 //! The twin gets the same user, cgroup, filter and namespaces as CRIU would. It is held from its birth, and is
 //! reported as restored only once it has everything. Any failure ends this warden, and the next try uses CRIU.
 
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::mem::ManuallyDrop;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 
 use driftline_twin::{Site, Twin};
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, open, openat2};
 use rustix::process::Pid;
-use rustix::thread::CapabilitySet;
+use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
 
 use super::images::Images;
 use super::precopy::Outline;
@@ -65,6 +68,9 @@ impl Warden {
             &mut Workshop { warden: self, tunnel: &mut tunnel, bytes_left: 0 },
             names.zip(more).collect(),
         )?;
+        self.user.with_file_rights(|| {
+            self.scratch.iter().try_for_each(|it| inodes.remove_nameless(it))
+        })?;
         self.threads.take_twins(&threads, tree.parked.clone())?;
         tree.readings = tunnel.receive_value(self)?;
         self.settle(&tree, &inodes, library)?;
@@ -125,5 +131,31 @@ impl Site for Workshop<'_> {
     /// Only the calls of a program that runs are told to the node, so this cannot fail.
     fn answer_calls(&mut self) {
         self.warden.answer_call().ok();
+    }
+
+    /// The owner could change the mode, so this gives the user nothing new.
+    fn open_as_owner(&mut self, path: &Path, flags: i32) -> io::Result<OwnedFd> {
+        let user = &self.warden.user;
+        user.with_file_rights(|| {
+            let only_path = OFlags::PATH | OFlags::CLOEXEC;
+            let found = File::from(openat2(
+                CWD,
+                path,
+                only_path,
+                Mode::empty(),
+                ResolveFlags::NO_SYMLINKS,
+            )?);
+            if !found.metadata().is_ok_and(|it| it.is_file() && it.uid() == user.warrant.owner.uid)
+            {
+                return Err(io::ErrorKind::PermissionDenied.into());
+            }
+            let usual = capabilities(None)?;
+            let effective = usual.effective | CapabilitySet::DAC_OVERRIDE;
+            set_capabilities(None, CapabilitySets { effective, ..usual })?;
+            let flags = OFlags::from_bits_retain(flags as u32) | OFlags::NONBLOCK | OFlags::CLOEXEC;
+            let file = open(format!("/proc/self/fd/{}", found.as_raw_fd()), flags, Mode::empty());
+            set_capabilities(None, usual)?;
+            Ok(file?)
+        })
     }
 }

@@ -1,4 +1,4 @@
-//! The areas of a process's memory, as `/proc` lists them. Any kind that a twin cannot have is an error.
+//! The areas of a process's memory, as `/proc` lists them. Any kind that a twin cannot have is an error, in `located` at the latest.
 
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
@@ -9,10 +9,11 @@ use std::os::unix::ffi::OsStrExt;
 use serde::{Deserialize, Serialize};
 
 use super::Ranges;
+use crate::OwnFiles;
 use crate::trace::Thread;
 
 /// The `VmFlags` that are carried, and how a twin comes by each.
-const FLAGS: [(&str, Origin); 12] = [
+const FLAGS: [(&str, Origin); 14] = [
     ("ac", Origin::Other),
     ("mw", Origin::Other),
     ("gd", Origin::Mmap(libc::MAP_GROWSDOWN)),
@@ -25,6 +26,8 @@ const FLAGS: [(&str, Origin); 12] = [
     ("wf", Origin::Advice(libc::MADV_WIPEONFORK)),
     ("sr", Origin::Advice(libc::MADV_SEQUENTIAL)),
     ("rr", Origin::Advice(libc::MADV_RANDOM)),
+    ("lo", Origin::Other),
+    ("lf", Origin::Other),
 ];
 /// Those that follow from the rest, or from tracking.
 const IMPLIED: [&str; 9] = ["rd", "wr", "ex", "sh", "mr", "me", "ms", "sd", "uw"];
@@ -37,6 +40,8 @@ pub(super) const ACCOUNTED: u16 = flag(b"ac");
 pub(super) const MAY_WRITE: u16 = flag(b"mw");
 const DROPPABLE: u16 = flag(b"dp");
 const NO_RESERVE: u16 = flag(b"nr");
+const LOCKED: u16 = flag(b"lo");
+const LOCKED_ON_FAULT: u16 = flag(b"lf");
 /// Those that no call takes away.
 pub(super) const LASTING: u16 =
     MAY_WRITE | DROPPABLE | NO_RESERVE | flag(b"gd") | flag(b"nh") | flag(b"hg");
@@ -67,10 +72,13 @@ pub(super) struct Area {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct MappedFile {
     pub path: OsString,
+    device: u64,
     inode: u64,
     /// Where its first byte would be.
     pub base: u64,
     pub is_shared: bool,
+    /// It is one of the `OwnFiles`.
+    is_own: bool,
 }
 
 impl Map {
@@ -90,6 +98,19 @@ impl Map {
             }
         }
         Ok(map)
+    }
+
+    /// Gives each file the path by which a twin can map it, or fails.
+    pub fn located(mut self, own: Option<&OwnFiles>) -> io::Result<Self> {
+        for file in self.areas.iter_mut().flat_map(|it| &mut it.file) {
+            file.is_own = own.is_some_and(|it| it.have(file.device, file.inode));
+            if file.path.as_bytes().ends_with(b" (deleted)") {
+                let path =
+                    own.and_then(|it| it.stand_in(file.path.as_ref(), file.device, file.inode));
+                file.path = path.ok_or_else(|| unmappable(file.path.as_bytes()))?.into();
+            }
+        }
+        Ok(self)
     }
 
     /// Works the flags out. No area with unusual ones may have come, gone or moved since `earlier`.
@@ -121,14 +142,15 @@ impl Map {
     /// Says whether the line was that of an `Area`.
     fn add(&mut self, line: &[u8]) -> io::Result<bool> {
         let mut words = line.splitn(6, |&byte| byte == b' ');
-        let [range, letters, offset, _device, inode] =
+        let [range, letters, offset, device, inode] =
             [(); 5].map(|()| str::from_utf8(words.next().unwrap_or_default()).unwrap_or_default());
         let name = words.next().unwrap_or_default().trim_ascii_start();
         let number = |digits, radix| u64::from_str_radix(digits, radix).map_err(io::Error::other);
         let (start, end) = range.split_once('-').unwrap_or_default();
         let (start, end) = (number(start, 16)?, number(end, 16)?);
         // The kernel writes a newline in a path as an escape, and leaves a true backslash as it is.
-        let is_path = || !name.ends_with(b" (deleted)") && !name.contains(&b'\\');
+        let is_path = || !name.contains(&b'\\');
+        let (major, minor) = device.split_once(':').unwrap_or_default();
         let file = match name {
             b"" | b"[heap]" | b"[stack]" => None,
             b"[vsyscall]" => return Ok(false),
@@ -138,11 +160,13 @@ impl Map {
             }
             [b'/', ..] if is_path() && name != b"/dev/zero" => Some(MappedFile {
                 path: OsStr::from_bytes(name).into(),
+                device: libc::makedev(number(major, 16)? as u32, number(minor, 16)? as u32),
                 inode: number(inode, 10)?,
                 base: start.wrapping_sub(number(offset, 16)?),
                 is_shared: letters.ends_with('s'),
+                is_own: false,
             }),
-            _ => return Err(io::Error::other(format!("it has {} mapped", name.escape_ascii()))),
+            _ => return Err(unmappable(name)),
         };
         let bits = letters.bytes().zip([libc::PROT_READ, libc::PROT_WRITE, libc::PROT_EXEC]);
         let access = bits.filter(|(letter, _)| *letter != b'-').map(|(_, bit)| bit).sum();
@@ -166,6 +190,17 @@ impl Area {
     /// Whether it keeps its file open for writing.
     pub fn may_write_file(&self) -> bool {
         self.is_shared() && self.flags & MAY_WRITE != 0
+    }
+
+    /// Whether a twin can be given it only once the original has stopped for good.
+    pub fn is_late(&self) -> bool {
+        self.may_write_file() || self.file.as_ref().is_some_and(|it| it.is_own)
+    }
+
+    /// The flags for `mlock2`, if it is locked.
+    pub fn lock(&self) -> Option<u32> {
+        let flags = if self.flags & LOCKED_ON_FAULT == 0 { 0 } else { libc::MLOCK_ONFAULT };
+        (self.flags & LOCKED != 0).then_some(flags)
     }
 
     pub fn can_be_tracked(&self) -> bool {
@@ -233,6 +268,10 @@ pub(crate) fn describe_flags(process: Thread) -> io::Result<Vec<String>> {
     }
     let each = flagged.iter().flat_map(|(name, all)| all.iter().map(move |it| (name, it)));
     Ok(each.map(|(name, it)| format!("has the flag `{name}` on its memory at {it:x?}")).collect())
+}
+
+fn unmappable(name: &[u8]) -> io::Error {
+    io::Error::other(format!("it has {} mapped", name.escape_ascii()))
 }
 
 const fn flag(&[first, second]: &[u8; 2]) -> u16 {

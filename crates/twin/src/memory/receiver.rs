@@ -1,8 +1,10 @@
 //! The target's side: giving one process of a twin its areas and pages.
 //!
 //! Nobody can write a file that some process runs, nor run one that a mapping may write. So the twin gets neither
-//! until the original has stopped for good, or it would hold on to them after the original has let go.
+//! until the original has stopped for good, or it would hold on to them after the original has let go. Until then it
+//! cannot map the program's own files either, which are still being copied. The pages of such *late* areas wait here.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
@@ -16,13 +18,17 @@ use crate::script::Script;
 use crate::trace::Thread;
 use crate::{Site, args};
 
+/// They count against no quota while they wait, and are written in the last stop.
+const LATE_PAGES_MAX: usize = 4096;
+
 pub(crate) struct Receiver {
     process: Thread,
     memory: File,
     map: Map,
-    /// These two wait until the original has stopped for good.
+    /// These wait until the original has stopped for good.
     landmarks: Landmarks,
-    writing: Vec<Area>,
+    late: Map,
+    late_pages: BTreeMap<u64, Vec<u8>>,
 }
 
 impl Receiver {
@@ -37,7 +43,8 @@ impl Receiver {
             memory,
             map: Map::read(process, false)?,
             landmarks: Landmarks::default(),
-            writing: Vec::new(),
+            late: Map::default(),
+            late_pages: BTreeMap::new(),
         })
     }
 
@@ -47,30 +54,39 @@ impl Receiver {
         puppets: &Puppets,
         site: &mut dyn Site,
     ) -> io::Result<()> {
-        let Layout { mut map, landmarks, kept, dropped, mut warm } = layout;
+        let Layout { mut map, landmarks, kept, dropped, warm } = layout;
         if !map.within(&ROOM).is_empty() {
             return Err(io::Error::other("it has memory at the address that its twin needs"));
         }
-        warm = warm.without(&map.ranges(Area::may_write_file));
-        self.writing = map.areas.extract_if(.., |it| it.may_write_file()).collect();
+        self.late.areas = map.areas.extract_if(.., |it| it.is_late()).collect();
+        let late = self.late.ranges(|_| true);
+        let lasting = late.intersection(&kept).without(&dropped);
+        self.late_pages.retain(|&it, _| lasting.within(&(it..it + PAGE)).next().is_some());
         self.landmarks = landmarks;
-        self.lay_out(map, [&kept, &dropped, &warm], puppets, site)
+        self.lay_out(map, [&kept, &dropped.without(&late), &warm.without(&late)], puppets, site)
     }
 
     /// The original must have stopped for good.
     pub fn complete(&mut self, puppets: &Puppets, site: &mut dyn Site) -> io::Result<()> {
-        if !self.writing.is_empty() {
+        if !self.late.areas.is_empty() {
             let (mut map, kept, none) =
                 (self.map.clone(), self.map.ranges(|_| true), Ranges::default());
-            map.areas.append(&mut self.writing);
+            map.areas.append(&mut self.late.areas);
             map.areas.sort_by_key(|it| it.range.start);
             self.lay_out(map, [&kept, &none, &none], puppets, site)?;
         }
-        Ok(())
+        let mut pages = std::mem::take(&mut self.late_pages).into_iter();
+        pages.try_for_each(|(at, page)| {
+            self.write_now(&Ranges::from_iter(Some(at..at + PAGE)), &page)
+        })
     }
 
-    /// This comes after `complete`. `next_file` is the number that the script's next opening will get.
-    pub fn give_landmarks(&self, script: &mut Script, next_file: u32) -> io::Result<()> {
+    /// Its locks and its landmarks, after `complete`. `next_file` is the number that the script's next opening will get.
+    pub fn give_rest(&self, script: &mut Script, next_file: u32) -> io::Result<()> {
+        // No page can be dropped from a locked area.
+        for (range, flags) in self.map.areas.iter().filter_map(|it| Some((&it.range, it.lock()?))) {
+            script.call(libc::SYS_mlock2, args![range.start, size(range), flags]);
+        }
         let executable = &self.landmarks.executable;
         // The kernel replaces no executable that is mapped, not even by itself.
         if fs::read_link(format!("/proc/{}/exe", self.process.0))? == *executable {
@@ -84,7 +100,28 @@ impl Receiver {
         Ok(())
     }
 
-    pub fn write(&self, pages: &Ranges, mut bytes: &[u8]) -> io::Result<()> {
+    pub fn write(&mut self, pages: &Ranges, bytes: &[u8]) -> io::Result<()> {
+        if pages.iter().all(|it| self.late.within(&it).is_empty()) {
+            return self.write_now(pages, bytes);
+        }
+        let each = pages.iter().flat_map(|it| it.step_by(PAGE as usize));
+        for (at, page) in each.zip(bytes.chunks(PAGE as usize)) {
+            let range = at..at.saturating_add(PAGE);
+            if self.late.within(&range).is_empty() {
+                self.write_now(&Ranges::from_iter(Some(range)), page)?;
+            } else {
+                self.late_pages.insert(at, page.into());
+            }
+        }
+        if self.late_pages.len() > LATE_PAGES_MAX {
+            return Err(io::Error::other(
+                "it has changed too much of a private mapping of a file in its $TMPDIR",
+            ));
+        }
+        Ok(())
+    }
+
+    fn write_now(&self, pages: &Ranges, mut bytes: &[u8]) -> io::Result<()> {
         if self.process.scatter(pages.iter(), bytes).is_ok() {
             return Ok(());
         }

@@ -12,7 +12,7 @@ use super::tracker::Tracker;
 use super::{Layout, PAGE, Ranges, runs, size};
 use crate::trace::Thread;
 use crate::witness::Heard;
-use crate::{Injector, Original};
+use crate::{Injector, Original, OwnFiles};
 
 pub(crate) struct Sender {
     process: Thread,
@@ -20,6 +20,7 @@ pub(crate) struct Sender {
     memory: File,
     pagemap: Pagemap,
     tracker: Option<Tracker>,
+    own_files: Option<OwnFiles>,
     landmarks: Landmarks,
     flags: Flags,
     twin: Copy,
@@ -47,7 +48,11 @@ struct Copy {
 
 impl Sender {
     /// The processes must be held.
-    pub fn new_all(processes: &[Injector], tracks: bool) -> io::Result<Vec<Self>> {
+    pub fn new_all(
+        processes: &[Injector],
+        tracks: bool,
+        own_files: Option<&OwnFiles>,
+    ) -> io::Result<Vec<Self>> {
         let mut trackers = Tracker::attach_all(if tracks { processes } else { &[] })?.into_iter();
         let new = |(&Injector { thread: process, .. }, landmarks)| {
             Ok(Self {
@@ -55,6 +60,7 @@ impl Sender {
                 memory: File::open(format!("/proc/{}/mem", process.0))?,
                 pagemap: Pagemap::open(process)?,
                 tracker: trackers.next(),
+                own_files: own_files.cloned(),
                 landmarks,
                 flags: Flags::Unknown,
                 twin: Copy::default(),
@@ -193,14 +199,18 @@ impl Sender {
     }
 
     fn present_map(&self) -> io::Result<Map> {
-        Map::read(self.process, false).map(|it| it.with_flags_from(&self.twin.map))
+        self.read_map(false).map(|it| it.with_flags_from(&self.twin.map))
+    }
+
+    fn read_map(&self, with_flags: bool) -> io::Result<Map> {
+        Map::read(self.process, with_flags)?.located(self.own_files.as_ref())
     }
 
     fn look(&mut self, protects: bool) -> io::Result<(Map, Pages)> {
-        let flagged = (!self.knows_flags()).then(|| Map::read(self.process, true)).transpose()?;
+        let flagged = (!self.knows_flags()).then(|| self.read_map(true)).transpose()?;
         flagged.iter().for_each(|it| self.flags = Flags::JustRead(it.ranges(Area::is_unusual)));
         let earlier = flagged.as_ref().unwrap_or(&self.twin.map);
-        let map = Map::read(self.process, false)?.with_flags_from(earlier);
+        let map = self.read_map(false)?.with_flags_from(earlier);
         self.tracker.iter_mut().try_for_each(|it| it.wipe(&self.pagemap))?;
         if map.vdso.is_empty() {
             return Err(io::Error::other("it has no vDSO"));

@@ -71,13 +71,13 @@ impl Builder {
         self.pass_given(root, twin, site)
     }
 
-    /// The twin must have all its memory. `give_landmarks` adds those of a process to its last script, and is told
+    /// The twin must have all its memory. `give_memory` adds the rest of a process's to its last script, and is told
     /// the number of the next file that this will open.
     pub fn finish(
         mut self,
         moment: Moment,
         more: Vec<(String, OwnedFd)>,
-        give_landmarks: impl Fn(Thread, &mut Script, u32) -> io::Result<()>,
+        give_memory: impl Fn(Thread, &mut Script, u32) -> io::Result<()>,
         twin: &mut Puppets,
         site: &mut dyn Site,
     ) -> io::Result<BTreeMap<Thread, Usages>> {
@@ -85,6 +85,7 @@ impl Builder {
         let State { family, tables, processes, .. } = state.ok_or_else(malformed)?;
         let root = family.root()?;
         self.given = more;
+        self.given.extend(moment.openings.open_forbidden(site)?);
         for pair in &moment.openings.pairs {
             self.given.extend(pair.make(twin, site)?);
         }
@@ -109,7 +110,7 @@ impl Builder {
             }
             let held = BTreeMap::from_iter(openings.into_iter().zip(held));
             tables.give(&mut script, first, (&held, highest))?;
-            give_landmarks(first, &mut script, tables.lowest_free(first))?;
+            give_memory(first, &mut script, tables.lowest_free(first))?;
             moment.openings.complete(&mut script, first, &tables);
             let check = process.give(now, &mut script)?;
             endings.push((parcel, check, process.tasks[0].give(&mut script, first, &now.tasks[0])));

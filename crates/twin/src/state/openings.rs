@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::os::fd::OwnedFd;
+use std::path::PathBuf;
 use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags, fcntl_getfl, statx};
@@ -17,7 +18,7 @@ use super::pairs::{Found, Pair};
 use super::pipes::{self, End, Pipe};
 use super::{injecting, is_deleted, malformed, number, refusal, require, signal_watcher};
 use crate::args;
-use crate::procfs::known_as;
+use crate::procfs::{field, known_as};
 use crate::puppets::Puppets;
 use crate::script::{Call, Script};
 use crate::trace::Thread;
@@ -62,6 +63,8 @@ enum Kind {
     Named {
         path: OsString,
         looks: Looks,
+        /// It is the user's, and has a mode that forbids this opening, as git gives to a pack that it writes.
+        is_forbidden: bool,
     },
     /// By its place in `Openings::pipes`.
     Pipe(usize),
@@ -99,6 +102,21 @@ impl Openings {
         Ok(Self { all, pipes: pipes.collect::<io::Result<_>>()?, pairs })
     }
 
+    /// The files that the twin could not open itself, each with its name.
+    pub fn open_forbidden(&self, site: &mut dyn Site) -> io::Result<Vec<(String, OwnedFd)>> {
+        let mut files = Vec::new();
+        for (index, opening) in self.all.iter().enumerate() {
+            if let Kind::Named { path, is_forbidden: true, .. } = &opening.kind {
+                let file =
+                    site.open_as_owner(path.as_ref(), opening.flags & FIXED).map_err(|error| {
+                        io::Error::other(format!("opening {} failed: {error}", path.display()))
+                    })?;
+                files.push((index.to_string(), file));
+            }
+        }
+        Ok(files)
+    }
+
     /// The `maker` has each of the `given` files under that number. Returns its number for each opening.
     pub fn make(
         &self,
@@ -117,7 +135,11 @@ impl Openings {
             supplies.insert(name, Supply(*number, Some(fcntl_getfl(file)?.bits() as i32)));
         }
         let mut script = Script::default();
-        let calls = self.all.iter().map(|it| it.make(&mut script, &mut supplies, &mut pipes));
+        let calls = self
+            .all
+            .iter()
+            .zip(0..)
+            .map(|(it, index)| it.make(index, &mut script, &mut supplies, &mut pipes));
         let calls: Vec<_> = calls.collect::<Option<_>>().ok_or_else(malformed)?;
         let done = twin.run(maker, &script, site)?;
         let numbers: Vec<_> = calls.into_iter().map(|it| done.result(it) as i32).collect();
@@ -125,7 +147,7 @@ impl Openings {
             if let Kind::Event(EventFile::Timer(ticker)) = &opening.kind {
                 ticker.set((maker, number), &mut |it, script| twin.run(it, script, site))?;
             }
-            if let Kind::Named { path, looks } = &opening.kind
+            if let Kind::Named { path, looks, .. } = &opening.kind
                 && Looks::of(&look_at((maker, number))?) != *looks
             {
                 return Err(io::Error::other(format!(
@@ -153,6 +175,7 @@ impl Openings {
 impl Opening {
     fn make(
         &self,
+        index: usize,
         script: &mut Script,
         given: &mut BTreeMap<&String, Supply>,
         pipes: &mut [[Supply; 2]],
@@ -165,6 +188,9 @@ impl Opening {
             Kind::Pipe(index) => {
                 let writes = self.flags & libc::O_ACCMODE == libc::O_WRONLY;
                 pipes.get_mut(*index)?[usize::from(writes)].open(script, self.flags)
+            }
+            Kind::Named { is_forbidden: true, .. } => {
+                given.get_mut(&index.to_string())?.open(script, self.flags)
             }
             Kind::Named { path, .. } => open(script, path, self.flags),
             Kind::Event(file) => file.make(script),
@@ -244,12 +270,24 @@ impl Reader<'_> {
                 }
                 _ => false,
             };
+            let device = libc::makedev(found.stx_dev_major, found.stx_dev_minor);
+            let is_nameless =
+                is_plain && found.stx_nlink == 0 && Looks::of(&found).0 == libc::S_IFREG;
+            let own = original.own_files().filter(|_| is_nameless);
+            let named = |path: PathBuf, is_forbidden| Kind::Named {
+                path: path.into(),
+                looks: Looks::of(&found),
+                is_forbidden,
+            };
             match is_provided {
                 Some(true) if found.stx_nlink == 0 => Kind::Replaced(name),
                 Some(true) => Kind::Passed(name),
                 None if shown.ends_with(&format!("/#{inode} (deleted)")) => Kind::Replaced(name),
+                _ if let Some(path) = own.and_then(|it| it.stand_in(&path, device, inode)) => {
+                    named(path, false)
+                }
                 _ if is_plain && !is_deleted(&path) => {
-                    Kind::Named { path: path.into(), looks: Looks::of(&found) }
+                    named(path, is_forbidden(process, &found, flags))
                 }
                 _ => return Err(refusal(process, format!("has {shown} open"))),
             }
@@ -265,6 +303,18 @@ impl Reader<'_> {
         self.pipes[index].1.push(end);
         Kind::Pipe(index)
     }
+}
+
+fn is_forbidden(process: Thread, file: &Statx, flags: i32) -> bool {
+    let needed = match flags & (libc::O_ACCMODE | libc::O_PATH) {
+        libc::O_RDONLY => libc::S_IRUSR,
+        libc::O_WRONLY => libc::S_IWUSR,
+        libc::O_RDWR => libc::S_IRUSR | libc::S_IWUSR,
+        _ => 0,
+    };
+    Looks::of(file).0 == libc::S_IFREG
+        && needed & !u32::from(file.stx_mode) != 0
+        && field(&process.text("status"), "Uid:") == Some(&file.stx_uid.to_string())
 }
 
 /// It does not wait, as the path may lead to a FIFO here.

@@ -15,7 +15,7 @@ use super::{is_deleted, keys, malformed, number, oddities, refusal, require};
 use crate::args;
 use crate::script::{Outcome, Script};
 use crate::trace::Thread;
-use crate::{Injector, Original};
+use crate::{Injector, Original, ask_locked_future};
 
 const MEMBARRIER_GET_REGISTRATIONS: i32 = 1 << 9;
 /// The barriers that fail unless the process has registered for them, which the next command does.
@@ -86,6 +86,7 @@ impl Process {
             .map(|what| script.call(libc::SYS_prctl, args![what, 0, 0, 0, 0]));
         let adopts = script.words(&[0]);
         script.call(libc::SYS_prctl, args![libc::PR_GET_CHILD_SUBREAPER, adopts]);
+        let future = ask_locked_future(&mut script);
         scripts.push(script);
         for &thread in &member.threads[1..] {
             let mut script = Script::default();
@@ -97,6 +98,8 @@ impl Process {
             let done = &all[0];
             oddities::refuse(first, &oddities(done)).and(owners(done))?;
             require(keys(done).is_empty(), first, "has protection keys")?;
+            // The witness takes a new area to have the usual flags.
+            require(done.result(future) == 0, first, "locks all its new memory")?;
             let tasks = tasks.into_iter().zip(&all).map(|(task, its)| task(its));
             Ok(Self {
                 first,
