@@ -57,3 +57,25 @@ At `9078b33a` it never got ahead, as its loops kept getting [earlier registers](
 At `85e00663`, 32 new seeds of the two programs made 6,371 moves, and none differed. `scripts/move-faults` broke no promise there, in 404 cases.
 
 Two needless refusals have tests that are expected to fail, in `carried::`: `a_program_moves_while_a_signal_that_two_timers_share_waits` and `a_pipe_without_a_reader_moves_by_criu`.
+
+## What ordinary programs still sent by CRIU
+
+One run of `scripts/real-programs` listed the reasons. It left out `xz`, `zstd`, `sort` and NumPy. Node.js, also with children, asyncio, bwa, Java and the compilers went by twin already, so `epoll` and `eventfd` were a wrong guess.
+
+| program | moves by CRIU | why | now |
+| --- | --- | --- | --- |
+| `multiprocessing` | 5 of 5 | Its semaphores are removed files in `$TMPDIR`, which it has mapped. | They cross with the rest of `$TMPDIR`, and keep their inode numbers. |
+| `ffmpeg` | 4 of 4 | It locks 16 KiB. | The twin's last script locks them, as no page can be dropped from a locked area. |
+| git | 4 of 14 | It writes a pack whose mode is 0444, which the twin could not open for writing. | The warden opens it, if it is a regular file of the user's, who could change that mode anyway. |
+| SQLite | 5 of 23 | It held a write lock on a shared file just then. | Unchanged: CRIU moves it only once the lock has gone. |
+
+**A mapping of a file in the stage's own `$TMPDIR`** could not be made in the rounds, since the target's files get their names last. Such an area now waits for the last stop, as a writable shared one did.
+The pages that a private one owns wait in the warden, up to 16 MiB. Mapping the unfinished copies early was the other way, but a file can be made after the last round, so the late way is needed in any case.
+
+**A removed file** gets a name outside `$TMPDIR` until the twin has opened it. Passing the twin a descriptor was the first design. It would have had to open that again through `/proc`, and lost `O_NOFOLLOW`.
+
+**`mlockall(MCL_FUTURE)` goes by CRIU.** The witness takes a new anonymous area to have the usual flags, which is false for such a process.
+
+Still by CRIU: shared memory without a file, a `memfd`, a mapped file from `O_TMPFILE`, and removed files outside the stage's own file system, such as those in `/dev/shm` behind `multiprocessing.Value`.
+
+`fickle.c` now maps files both ways, removes and closes them, has a child write to them, and drops and locks their private pages.
