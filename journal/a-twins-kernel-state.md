@@ -76,6 +76,9 @@ The pages that a private one owns wait in the warden, up to 16 MiB. Mapping the 
 
 **`mlockall(MCL_FUTURE)` goes by CRIU.** The witness takes a new anonymous area to have the usual flags, which is false for such a process.
 
-Still by CRIU: shared memory without a file, a `memfd`, a mapped file from `O_TMPFILE`, and removed files outside the stage's own file system, such as those in `/dev/shm` behind `multiprocessing.Value`.
+Still by CRIU: shared memory without a file, a `memfd`, a mapped file from `O_TMPFILE`, and removed files outside the stage's own file system, such as those in `/dev/shm` behind `multiprocessing.Value`. So does a pool that is started by `forkserver`, for its socket.
 
 `fickle.c` now maps files both ways, removes and closes them, has a child write to them, and drops and locks their private pages.
+Three seeds of a version that did so twice as often made 199 moves by twin and 62 by CRIU, and no output differed.
+
+Afterwards, on three cores at a load of about 400, a pool was frozen for 32 ms at the median of 6 moves, where it had been 284. git took 29 ms in 14 moves, all by twin, and `ffmpeg` 183 ms in 3, where it had been 1,008.
