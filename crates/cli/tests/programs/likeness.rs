@@ -154,6 +154,16 @@ assert [libc.msync(at(it), 4096, 2) for it in range(5)] == [0, -1, 0, -1, 0]",
     }
 }
 
+/// Expected to fail: locking a private area gives it a copy of each page, also of those that `ftruncate` has dropped.
+#[test]
+#[should_panic(expected = "it has its own pages")]
+fn a_locked_private_mapping_still_follows_a_file_that_was_emptied() {
+    let code = "file = os.open(f'{tmp}/f', os.O_RDWR | os.O_CREAT); os.write(file, b'a'); view = mmap.mmap(file, 1, mmap.MAP_PRIVATE)
+assert libc.mlock(ctypes.byref(ctypes.c_char.from_buffer(view)), 1) == 0; os.ftruncate(file, 0); os.pwrite(file, b'b', 0)
+pause(); os.pwrite(file, b'c', 0); assert view[:] == b'c', 'it has its own pages'";
+    moves_saying(&open_to_all(), code, BY_TWIN);
+}
+
 #[test]
 fn what_a_twin_would_lack_goes_by_criu_with_the_reason() {
     let rig = open_to_all();
