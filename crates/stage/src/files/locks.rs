@@ -9,13 +9,9 @@
 //! Both copies may hold that at once, so they only have to meet, at a `Venue`, if they are on one machine.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::path::PathBuf;
-use std::time::{Duration, Instant};
 
-use driftline_twin::procfs;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{
     AddressFamily, SocketAddrUnix, SocketFlags, SocketType, accept_with, bind, connect, listen,
@@ -26,11 +22,9 @@ use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
 use crate::moving::holdings::{Holdings, OpenFile};
 use crate::moving::transfer::Wait;
 use crate::protocol::leash::{Leash, Locks, Tree};
-use crate::supervisor::cell;
 
 /// Past this, the other copy's node is paused, and the program must not wait for it.
-const TWIN_PATIENCE: Duration = Duration::from_secs(1);
-const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 500_000 };
+const TWIN_PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 /// The source's side, until the target has come.
 pub(crate) struct Offer {
@@ -48,9 +42,6 @@ pub(crate) struct Venue {
 /// The other copy of the program, as the first process of its namespace, which is the last to end.
 pub(crate) struct Twin {
     init: OwnedFd,
-    /// Its `/proc`, if it is the old copy. The end of its processes is then enough, and comes tens of milliseconds
-    /// before that of its namespaces. A target's warden may have the files itself.
-    proc: Option<File>,
     /// The program must wait for that end. Otherwise only the news of its own end must, as the other has nothing
     /// but the file that the first process runs. It takes over 0.1 s to end for each GiB.
     pub is_urgent: bool,
@@ -87,7 +78,7 @@ impl Offer {
                 break caller;
             }
         };
-        let twin = Twin { proc: None, ..meet(&target, true, wait)? };
+        let twin = meet(&target, true, wait)?;
         self.files.iter().try_for_each(|file| target.send_now(&true, &[file.as_fd()]))?;
         Ok(twin)
     }
@@ -103,7 +94,7 @@ pub(crate) fn take(locks: &Locks, wait: &mut impl Wait) -> io::Result<(Twin, Vec
         )));
     };
     let twin = meet(&source, true, wait)?;
-    let files = locks.files.iter().map(|_| receive(&source, wait).map(|(_, [file])| file));
+    let files = locks.files.iter().map(|_| receive(&source, wait).map(|it| it.1));
     Ok((twin, files.collect::<io::Result<_>>()?))
 }
 
@@ -131,7 +122,7 @@ impl Venue {
 
     /// `None` unless the target has come.
     pub fn greet(&self, wait: &mut impl Wait) -> Option<Twin> {
-        Some(Twin { proc: None, ..meet(&admit(&self.listener)?, self.is_urgent, wait).ok()? })
+        meet(&admit(&self.listener)?, self.is_urgent, wait).ok()
     }
 
     /// No other program with that pid has stopped in the same nanosecond.
@@ -144,51 +135,21 @@ impl Twin {
     /// Else the program could let go of a lock, and then find it still taken.
     pub fn outlive(self) {
         let mut ended = [PollFd::new(&self.init, PollFlags::IN)];
-        let began = Instant::now();
-        while began.elapsed() < TWIN_PATIENCE && self.proc.as_ref().is_none_or(has_living_thread) {
-            if poll(&mut ended, Some(&LOOK_EVERY)) == Ok(1) {
-                return;
-            }
-        }
+        rustix::io::retry_on_intr(|| poll(&mut ended, Some(&TWIN_PATIENCE))).ok();
     }
-}
-
-/// A thread lets go of its files and its memory before it turns into a zombie. When in doubt, there is one.
-fn has_living_thread(proc: &File) -> bool {
-    let top = PathBuf::from(format!("/proc/self/fd/{}", proc.as_raw_fd()));
-    let has_gone =
-        |error: io::Error| [libc::ENOENT, libc::ESRCH].map(Some).contains(&error.raw_os_error());
-    let is_living = |thread: PathBuf| match procfs::read(thread.join("stat")) {
-        Ok(stat) => !stat.rsplit(|&it| it == b')').next().is_some_and(|it| it.starts_with(b" Z")),
-        Err(error) => !has_gone(error),
-    };
-    let has_one = |pid: i32| {
-        let threads = top.join(format!("{pid}/task"));
-        match fs::read_dir(&threads) {
-            Ok(all) => cell::numbers(all).any(|it| is_living(threads.join(it.to_string()))),
-            Err(error) => !has_gone(error),
-        }
-    };
-    let Ok(all) = fs::read_dir(&top) else { return true };
-    cell::numbers(all).filter(|&it| it > cell::WARDEN).any(has_one)
 }
 
 /// It is urgent if either side says so.
 fn meet(other: &Leash, is_urgent: bool, wait: &mut impl Wait) -> io::Result<Twin> {
-    let (init, proc) = (pidfd_open(Pid::INIT, PidfdFlags::empty())?, File::open("/proc")?);
-    other.send_now(&is_urgent, &[init.as_fd(), proc.as_fd()])?;
-    let (says_so, [init, proc]) = receive(other, wait)?;
-    Ok(Twin { init, proc: Some(proc.into()), is_urgent: is_urgent || says_so })
+    other.send_now(&is_urgent, &[pidfd_open(Pid::INIT, PidfdFlags::empty())?.as_fd()])?;
+    receive(other, wait).map(|(says_so, init)| Twin { init, is_urgent: is_urgent || says_so })
 }
 
-fn receive<const COUNT: usize>(
-    from: &Leash,
-    wait: &mut impl Wait,
-) -> io::Result<(bool, [OwnedFd; COUNT])> {
+fn receive(from: &Leash, wait: &mut impl Wait) -> io::Result<(bool, OwnedFd)> {
     loop {
         match from.receive::<bool>()? {
-            Some((word, files)) => {
-                return Ok((word, files.try_into().map_err(|_| rustix::io::Errno::MFILE)?));
+            Some((word, mut files)) => {
+                return Ok((word, files.pop().ok_or(rustix::io::Errno::MFILE)?));
             }
             None => wait.until(from.as_fd(), PollFlags::IN)?,
         }
