@@ -82,3 +82,22 @@ Still by CRIU: shared memory without a file, a `memfd`, a mapped file from `O_TM
 Three seeds of a version that did so twice as often made 199 moves by twin and 62 by CRIU, and no output differed.
 
 Afterwards, on three cores at a load of about 400, a pool was frozen for 32 ms at the median of 6 moves, where it had been 284. git took 29 ms in 14 moves, all by twin, and `ffmpeg` 183 ms in 3, where it had been 1,008.
+
+## An independent test of the stage's own files
+
+A seeded Python program mapped files in `$TMPDIR` both ways, and renamed, linked, removed, truncated, punched, locked and `chmod`ed them, with stretches that sent it by CRIU.
+Twelve runs made 583 moves by twin and 140 by CRIU, and each gave the output of a run without moves. Four were on nodes without root, which still refuse a mapped file that has been removed.
+Pools, git, a removed library, a removed program, a private mapping of 40 MiB and a lowered `RLIMIT_MEMLOCK` matched too. SQLite with mapped files was refused, for its locks.
+
+**`open_as_owner` gave nothing away.** It finds the file with the user's rights and no symbolic links, and raises `CAP_DAC_OVERRIDE` only to open that very inode, if it is the user's.
+A file that root had taken over, and one in a directory that root had closed, kept the stage where it was. A root's file or a link that was put at the old path was not opened.
+
+**One difference was found, which CRIU has too.** `ftruncate` drops a private mapping's pages even if they are locked, and they then follow the file again. Locking the area on the target copies them all.
+`likeness::a_locked_private_mapping_still_follows_a_file_that_was_emptied` is expected to fail.
+
+**A wrong guess:** a process's executable is read only in the first stop, so a file that takes its name later seemed able to become the twin's. The inventory notices that, and the move goes by CRIU.
+
+**`fickle.c` twice made no move by twin for 60 s,** on three cores of a machine with a load of 150 to 380. Its new seeds were suspected, but they have the idle `timerfd` for 10 to 17% of their first 600 steps' sleep, where the old ones had it for 13 to 28%.
+Side by side, CRIU froze the old program for at most 1.1 s in 40 moves, and the new one for at most 1.1 s in 31. In another run, freezes of 7 to 9 s came to three seeds within the same half minute, and moves by twin were slow then too.
+In later gaps of 3 s, samples found the processes waiting for a core, for `synchronize_rcu_expedited` or for the kernel's one lock of cgroups. `--churn` rests for as long as a refused move took, and tells each reason once,
+so one slow move makes twice as long a silence. A stall of the machine is therefore the likely cause, but no silence of 60 s was caught.

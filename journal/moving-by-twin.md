@@ -90,6 +90,8 @@ The later runs had a load of 190 to 380, and their medians were mostly waits for
 | A child opens the machine's first perf event | The warden's longest deafness | 39 at the median of one run | 1.5 |
 | The new copy waits for the old one's processes, and not for their namespaces | From `move`'s return until that end, in two moves of `sleep` | 27 and 16 | 8 and 6 |
 
+The last row (`568a9d73`) was taken back. `the_wait_for_the_old_copy_is_reported_as_part_of_the_freeze` makes that wait long by keeping a namespace alive, so it failed every time, as an independent test found. The change needs another such test first.
+
 The third and the fourth row gained nothing that could be seen here. The third keeps the state off the path now that the twin is done sooner.
 Two runs of each build by turns, of 27 moves each, gave writes that meet a move a p99 of 53 and 57 ms before, and 31 and 22 after. Other writes had 6 to 8. **The median freeze did not differ:** 11 to 16 ms before, and 12 to 15 after.
 Neither target of 5 ms has been shown. The least times of the steps add up to about 5.6 ms.
