@@ -101,3 +101,5 @@ A file that root had taken over, and one in a directory that root had closed, ke
 Side by side, CRIU froze the old program for at most 1.1 s in 40 moves, and the new one for at most 1.1 s in 31. In another run, freezes of 7 to 9 s came to three seeds within the same half minute, and moves by twin were slow then too.
 In later gaps of 3 s, samples found the processes waiting for a core, for `synchronize_rcu_expedited` or for the kernel's one lock of cgroups. `--churn` rests for as long as a refused move took, and tells each reason once,
 so one slow move makes twice as long a silence. A stall of the machine is therefore the likely cause, but no silence of 60 s was caught.
+
+Two planted bugs, which left out the waiting pages and the locks, each failed `a_twin_has_the_files_that_have_no_name_or_a_forbidding_mode_and_its_locked_memory`. `scripts/move-faults 20` broke no promise in 26 cases.
