@@ -45,7 +45,7 @@ impl Channel {
 
     /// Only queues the message. It leaves during `receive` or `flush`.
     pub fn send(&mut self, message: &impl Serialize) {
-        let body = postcard::to_stdvec(message).expect("every message can be encoded");
+        let body = driftline_codec::encode(message).expect("every message can be encoded");
         self.outgoing.extend_from_slice(&(body.len() as u32).to_be_bytes());
         self.outgoing.extend_from_slice(&body);
     }
@@ -114,8 +114,7 @@ pub fn take_message<T: DeserializeOwned>(
     let Some(body) = incoming.get(HEADER_BYTES..HEADER_BYTES + length) else {
         return Ok(None);
     };
-    let message = postcard::from_bytes(body)
-        .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+    let message = driftline_codec::decode(body)?;
     incoming.advance(HEADER_BYTES + length);
     if length > IDLE_BUFFER_BYTES {
         *incoming = BytesMut::from(&incoming[..]);

@@ -77,6 +77,7 @@ pub(crate) enum Errand {
     Ask(QueryId, Query),
     Announce(Duty),
     DeclareDead(NodeId),
+    RaiseProtocol,
 }
 
 impl Client {
@@ -143,6 +144,11 @@ impl Client {
     /// A node that is off the roster is then missed no longer. Never blocks.
     pub fn declare_dead(&self, node: NodeId) {
         self.send(Errand::DeclareDead(node));
+    }
+
+    /// Never blocks, and may come to nothing. If it works, every node soon speaks this one's newest version.
+    pub fn raise_protocol(&self) {
+        self.send(Errand::RaiseProtocol);
     }
 
     fn send(&self, errand: Errand) {

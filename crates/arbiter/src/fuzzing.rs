@@ -25,8 +25,13 @@ fn new_ledger() -> Ledger {
     Ledger::new(0, &[([127, 0, 0, 1], 1).into()])
 }
 
+/// The fuzzer's messages have no version, so that its corpus outlives one.
 fn next<T: DeserializeOwned>(stream: &mut BytesMut) -> Option<T> {
-    take_message(stream, REQUEST_BYTES_MAX).ok().flatten()
+    let (length, rest) = stream.split_first_chunk()?;
+    let length = u32::from_be_bytes(*length).saturating_add(1).to_be_bytes();
+    let version = [driftline_codec::Version::newest().number()];
+    let mut versioned = BytesMut::from(&[&length[..], &version, rest].concat()[..]);
+    take_message(&mut versioned, REQUEST_BYTES_MAX).ok().flatten().inspect(|_| *stream = versioned)
 }
 
 /// One connection after another, to one arbiter.
@@ -62,7 +67,7 @@ fn news(stream: &mut BytesMut) {
             ToNode::Standing(Some(_)) => _ = view.renewed(),
             ToNode::Standing(None) => view.begin_doubt(),
             ToNode::CatchingUp | ToNode::Answer { .. } | ToNode::Revoked(_) => {}
-            ToNode::Outcome { .. } | ToNode::Saving(_) => {}
+            ToNode::Outcome { .. } | ToNode::Saving(_) | ToNode::OtherProtocol(_) => {}
         }
     }
 }

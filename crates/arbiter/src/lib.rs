@@ -15,6 +15,7 @@ pub mod fuzzing;
 mod keys;
 mod ledger;
 mod member;
+mod protocol;
 mod ration;
 pub mod register;
 mod service;
@@ -28,24 +29,15 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 pub use client::{Client, ClientConfig, Event};
+use driftline_codec::Mismatch;
 pub use embedded::Embedded;
 pub use member::{MemberConfig, run_member};
 pub use ration::Ration;
 pub use survey::{MemberHealth, survey};
-pub use wire::{Entry, Survey};
+pub use wire::{Entry, MemberRun, Survey};
 
 /// The name for which the certificate of every arbiter, and of every member of one, is issued.
 pub const CERTIFICATE_NAME: &str = driftline_pki::ARBITER;
-
-/// The other end of a connection is of another release.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "it speaks protocol {theirs} and this program {}; run one release of Driftline on both",
-    driftline_core::PROTOCOL_VERSION
-)]
-pub struct Mismatch {
-    pub theirs: u32,
-}
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

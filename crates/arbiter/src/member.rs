@@ -118,6 +118,7 @@ fn supervise(config: MemberConfig) -> Result<(), Error> {
             offers,
             disk: Disk::open(&data_dir)?,
             data_dir,
+            start: session::Start::now(),
         });
         let supervisor =
             Supervisor::new(Arc::clone(&member), installation, offered, is_new_cluster);
@@ -156,6 +157,7 @@ struct Member {
     peers: Arc<Peers>,
     offers: mpsc::Sender<Founding>,
     disk: Disk,
+    start: session::Start,
     data_dir: PathBuf,
 }
 
@@ -171,6 +173,7 @@ impl Member {
                 session::serve_survey(
                     &service,
                     channel,
+                    self.start,
                     unsaved.or_else(|| etcd::lack_of_room(&self.data_dir)),
                 )
                 .await

@@ -25,6 +25,8 @@ pub enum Table {
     Terms,
     /// An empty record under the name of each cordoned node.
     Cordons,
+    /// The version of the protocol that the cluster speaks, and the upgrade that is under way.
+    Cluster,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -216,7 +218,7 @@ impl Heard {
 }
 
 impl Table {
-    pub(crate) const COUNT: usize = Self::Cordons as usize + 1;
+    pub(crate) const COUNT: usize = Self::Cluster as usize + 1;
 }
 
 impl Key {

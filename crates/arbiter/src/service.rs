@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::ledger::{Command, Ledger, TICK};
+use crate::protocol;
 use crate::register::Revision;
 use crate::wire::ToNode;
 
@@ -48,6 +49,7 @@ pub struct Askers(Vec<ReplyTo>);
 impl Service {
     /// Must be called within a runtime.
     pub fn start(ledger: Ledger) -> (Arc<Self>, Queue) {
+        protocol::follow(ledger.protocol());
         let (queue, receiver) = mpsc::channel(QUEUED_MAX);
         let (news, revisions) =
             (watch::Sender::new(()), watch::Sender::new(Revisions::of(&ledger)));
@@ -70,7 +72,7 @@ impl Service {
         self.queue.send((command, reply_to)).await.is_ok() && replies.recv().await.is_some()
     }
 
-    /// Fires when the era, the roster or a table of the register has changed.
+    /// Fires when the era, the roster, the protocol or a table of the register has changed.
     pub fn news(&self) -> watch::Receiver<()> {
         self.news.subscribe()
     }
@@ -85,11 +87,13 @@ impl Service {
 
     pub fn apply(&self, commands: Vec<Command>) -> Vec<ToNode> {
         let mut ledger = self.ledger();
-        let news =
-            |it: &Ledger| (it.era(), it.version(), it.missing_count(), it.store().last_changes());
+        let news = |it: &Ledger| {
+            (it.era(), it.version(), it.missing_count(), it.store().last_changes(), it.protocol())
+        };
         let before = news(&ledger);
         let replies = ledger.apply(commands);
         if before != news(&ledger) {
+            protocol::follow(ledger.protocol());
             self.news.send_replace(());
         }
         let now = Revisions::of(&ledger);

@@ -10,7 +10,7 @@ use crate::channel::Channel;
 use crate::ledger::{Command, LEASE_TICKS, TICK};
 use crate::register::Revision;
 use crate::service::Service;
-use crate::wire::{Entry, Survey, ToArbiter, ToNode, Version};
+use crate::wire::{Entry, MemberRun, Survey, ToArbiter, ToNode, Version};
 
 const SILENCE_MAX: Duration = TICK.saturating_mul(LEASE_TICKS as u32);
 /// Every change costs every node work in proportion to the roster, so news is spaced by the roster's
@@ -19,14 +19,30 @@ const NEWS_GAP_PER_NODE: Duration = Duration::from_micros(250);
 /// Past this, a node gets no outcome for an operation that waits for the members' disks.
 const HELD_MAX: usize = 4096;
 
+/// Of this server, so that an operator can tell that it has been restarted.
+#[derive(Clone, Copy)]
+pub struct Start {
+    id: u64,
+    at: Instant,
+}
+
+impl Start {
+    pub fn now() -> Self {
+        Self { id: crate::nonce(), at: Instant::now() }
+    }
+}
+
 pub async fn serve_survey(
     service: &Service,
     mut channel: Channel,
+    start: Start,
     disk_trouble: Option<String>,
 ) -> io::Result<()> {
     if timeout(SILENCE_MAX, service.commit(Command::Barrier)).await? {
         let survey = service.ledger().survey();
-        channel.send(&Survey { disk_trouble, ..survey });
+        let release = driftline_codec::Release::ours();
+        let member = MemberRun { id: start.id, release, uptime: start.at.elapsed() };
+        channel.send(&Survey { disk_trouble, member, ..survey });
     }
     timeout(SILENCE_MAX, channel.flush()).await?
 }
@@ -86,7 +102,7 @@ pub async fn serve_node(
                     return Err(io::Error::new(ErrorKind::PermissionDenied, reason));
                 }
                 match command(&entry, message?) {
-                    word @ Command::DeclareDead(_) => service.submit(word, &reply_to_nobody),
+                    word @ (Command::DeclareDead(_) | Command::RaiseProtocol(_)) => service.submit(word, &reply_to_nobody),
                     command => service.submit(command, &reply_to),
                 }
             }
@@ -109,14 +125,22 @@ impl Told {
         self.version = Some(version);
         self.quiet_until = Instant::now() + NEWS_GAP_PER_NODE * ledger.node_count() as u32;
         let (missing, register) = (ledger.missing(), ledger.store().news_for(node));
-        ToNode::News { era: ledger.era(), version, roster, missing, register }
+        ToNode::News {
+            era: ledger.era(),
+            version,
+            roster,
+            missing,
+            register,
+            protocol: ledger.protocol(),
+        }
     }
 }
 
 pub fn command(entry: &Entry, message: ToArbiter) -> Command {
     match message {
-        ToArbiter::Register { serial, returning, duty } => {
-            Command::Register { entry: Entry { duty, ..entry.clone() }, serial, returning }
+        ToArbiter::Register { serial, returning, duty, offer } => {
+            let offer = offer.at_this_member();
+            Command::Register { entry: Entry { duty, ..entry.clone() }, serial, returning, offer }
         }
         ToArbiter::Renew => Command::Renew(entry.id),
         ToArbiter::Query { serial, query } => Command::Query { node: entry.id, serial, query },
@@ -124,6 +148,7 @@ pub fn command(entry: &Entry, message: ToArbiter) -> Command {
         ToArbiter::Operate { serial, operation } => {
             Command::Operate { node: entry.id, serial, operation }
         }
+        ToArbiter::RaiseProtocol(version) => Command::RaiseProtocol(version),
         ToArbiter::Leave => Command::Leave(entry.id),
     }
 }

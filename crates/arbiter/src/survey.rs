@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::Error;
 use crate::background::{Background, client_runtime};
 use crate::tls::Dialer;
-use crate::wire::{Hello, Survey};
+use crate::wire::{Hello, MemberRun, Survey};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 const ROLL_GAP: Duration = Duration::from_millis(500);
@@ -27,6 +27,8 @@ pub struct MemberHealth {
     /// See `Survey`.
     pub register_closed: Option<String>,
     pub disk_trouble: Option<String>,
+    /// Known if it serves.
+    pub run: Option<MemberRun>,
 }
 
 /// Asks every address at once, and blocks for up to two seconds. Success proves that the arbiter was
@@ -62,9 +64,10 @@ pub(crate) async fn take_rolls(
         let health = async |&address| {
             let outcome = async { timeout(PATIENCE, ask(dialer.clone(), address)).await? }.await;
             let trouble = outcome.as_ref().err().map(|error| error.to_string());
+            let run = outcome.as_ref().ok().map(|it| it.member.clone());
             let (register_closed, disk_trouble) =
                 outcome.map(|it| (it.register_closed, it.disk_trouble)).unwrap_or_default();
-            MemberHealth { address, trouble, register_closed, disk_trouble }
+            MemberHealth { address, trouble, register_closed, disk_trouble, run }
         };
         report(join_all(members.iter().map(health)).await);
         sleep(ROLL_GAP).await;

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use driftline_core::PROTOCOL_VERSION;
+use driftline_codec::Version;
 use driftline_pki::Credentials;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -18,7 +18,7 @@ use crate::background::set_server_priority;
 use crate::channel::{Channel, REPLY_BYTES_MAX, REQUEST_BYTES_MAX};
 use crate::keys::Keys;
 use crate::wire::Hello;
-use crate::{CERTIFICATE_NAME, Error, Mismatch, Ration, complain};
+use crate::{CERTIFICATE_NAME, Error, Ration, complain};
 
 const PROTOCOL: &[u8] = b"driftline-arbiter";
 const HELLO_PATIENCE: Duration = Duration::from_secs(10);
@@ -157,14 +157,12 @@ async fn greet(keys: &Keys, stream: TcpStream) -> io::Result<(Channel, Hello)> {
     Ok((channel, hello))
 }
 
-/// Both sides start with their version, which is all that different releases need agree on.
+/// Both sides start with their newest version, which is all that distant releases need agree on.
 async fn compare_versions(mut stream: TlsStream<TcpStream>) -> io::Result<TlsStream<TcpStream>> {
-    stream.write_u32(PROTOCOL_VERSION).await?;
+    stream.write_u32(Version::newest().into()).await?;
     stream.flush().await?;
-    match stream.read_u32().await? {
-        PROTOCOL_VERSION => Ok(stream),
-        theirs => Err(io::Error::new(ErrorKind::InvalidData, Mismatch { theirs })),
-    }
+    Version::shared_with(stream.read_u32().await?)?;
+    Ok(stream)
 }
 
 fn is_misconduct(error: &io::Error) -> bool {

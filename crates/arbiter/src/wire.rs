@@ -1,5 +1,5 @@
-//! What nodes and the arbiter say to each other. The encoding is positional: any change here needs
-//! a new `PROTOCOL_VERSION`.
+//! What nodes and the arbiter say to each other. The encoding is positional; `driftline_codec` says how
+//! a type may change.
 
 pub mod member;
 
@@ -9,6 +9,7 @@ use driftline_core::{Answer, Duty, Era, NodeId, Query};
 use driftline_pki::{Certificate, Revoked};
 use serde::{Deserialize, Serialize};
 
+use crate::protocol::Offer;
 use crate::register::{News, Operation, Outcome, Revision};
 
 /// One node, as the roster lists it.
@@ -46,6 +47,15 @@ pub struct Survey {
     pub register_closed: Option<String>,
     /// What is wrong with the disk of the member that has answered.
     pub disk_trouble: Option<String>,
+    pub member: MemberRun,
+}
+
+/// The run of the member that has answered.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberRun {
+    pub id: u64,
+    pub release: driftline_codec::Release,
+    pub uptime: std::time::Duration,
 }
 
 /// The first message of every connection.
@@ -78,6 +88,7 @@ pub enum ToArbiter {
         serial: Serial,
         returning: bool,
         duty: Duty,
+        offer: Offer,
     },
     Renew,
     Query {
@@ -90,6 +101,8 @@ pub enum ToArbiter {
         serial: Serial,
         operation: Operation,
     },
+    /// It gets no reply.
+    RaiseProtocol(u8),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +122,7 @@ pub enum ToNode {
         missing: Missing,
         /// `None` while the register is closed.
         register: Option<News>,
+        protocol: Option<u8>,
     },
     /// All that this member knows to be revoked.
     Revoked(Revoked),
@@ -120,6 +134,8 @@ pub enum ToNode {
     },
     /// That outcome is being held back, so the member's silence is no reason to try another.
     Saving(Serial),
+    /// Refuses a registration: the node cannot read this version, which the cluster speaks.
+    OtherProtocol(u8),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -58,7 +58,7 @@ impl ClusterDir {
     }
 
     /// Whether `up` made it, so that every node of the cluster has a socket here.
-    pub(crate) fn is_supervised(&self) -> bool {
+    pub fn is_supervised(&self) -> bool {
         self.0.join(LOCK).exists()
     }
 

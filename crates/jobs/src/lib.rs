@@ -25,7 +25,7 @@ pub use self::protocol::{
 pub const KIND: &str = driftline_node::program::KEEPER;
 
 pub fn creation(description: Description) -> bytes::Bytes {
-    postcard::to_stdvec(&description).expect("plain data can be encoded").into()
+    driftline_codec::encode(&description).expect("plain data can be encoded").into()
 }
 
 pub fn register(programs: &mut Programs) {

@@ -1,4 +1,4 @@
-//! What commands and a job's keepers say to each other, encoded with postcard.
+//! What commands and a job's keepers say to each other.
 //!
 //! A keeper begins each connection with a `Greeting`, and then gives an [`Answer`] to each [`Query`].
 

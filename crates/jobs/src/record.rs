@@ -82,7 +82,7 @@ impl Record {
             return self.spools[source].push(bytes);
         };
         let stage = &mut self.stages[stage];
-        match postcard::from_bytes(&bytes) {
+        match driftline_codec::decode(&bytes) {
             Ok(Report::Here { node, name, frozen, .. }) => {
                 (stage.node, stage.run) = (Some(name), Some(node));
                 stage.has_begun |= frozen.is_some();

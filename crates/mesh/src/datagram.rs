@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use driftline_codec::{Version, compact};
 use serde::{Deserialize, Serialize};
 
 use crate::driver::{Epoch, NodeId, Route};
@@ -168,7 +169,8 @@ impl Datagram {
     /// Appends at most [`DATAGRAM_BYTES_MAX`] bytes.
     pub fn encode(&self, into: &mut Vec<u8>) {
         let start = into.len();
-        postcard::to_io(&self.0, &mut *into).expect("a vector takes any bytes");
+        compact::write(Version::spoken(), into, |into| postcard::to_io(&self.0, into).map(drop))
+            .expect("a vector takes any bytes");
         assert!(into.len() - start <= DATAGRAM_BYTES_MAX, "{self:?} is too long");
         if self.is_udp_knock() {
             into.resize(start + DATAGRAM_BYTES_MAX, 0);
@@ -179,7 +181,7 @@ impl Datagram {
         if bytes.len() > DATAGRAM_BYTES_MAX {
             return Err(Malformed("it is too long"));
         }
-        let Ok((body, padding)) = postcard::take_from_bytes(bytes) else {
+        let Ok((body, padding)) = compact::take(bytes) else {
             return Err(Malformed("it does not parse"));
         };
         match &body {

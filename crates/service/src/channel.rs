@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use driftline_codec::{Version, is_same_variant};
 use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
 use driftline_node::program::Context;
 use serde::de::DeserializeOwned;
@@ -19,6 +20,8 @@ pub struct Channel {
     /// The call that writes the first message.
     writing: Option<CallId>,
     unsent: VecDeque<Bytes>,
+    /// The version of the last message heard, which may be too old to write by now.
+    version: u8,
 }
 
 pub enum Heard<T> {
@@ -32,11 +35,17 @@ pub enum Heard<T> {
 
 impl Channel {
     pub fn new(socket: Descriptor) -> Self {
-        Self { socket, reading: None, writing: None, unsent: VecDeque::new() }
+        Self { socket, reading: None, writing: None, unsent: VecDeque::new(), version: 0 }
     }
 
     pub fn send(&mut self, message: &impl Serialize) {
         self.unsent.push_back(encode(message));
+    }
+
+    /// As `send`, in the version of the last message heard. A command may be of the release before.
+    pub fn answer(&mut self, message: &impl Serialize) {
+        let encoded = driftline_codec::encode_in(self.version.try_into().ok(), message);
+        self.unsent.push_back(encoded.expect("plain data can be encoded").into());
     }
 
     /// Sends an enum's value in place of any of the same variant that still waits, so that a peer which
@@ -44,7 +53,7 @@ impl Channel {
     pub fn supersede(&mut self, message: &impl Serialize) {
         let message = encode(message);
         let waiting = self.unsent.split_off(self.writing.iter().len());
-        self.unsent.extend(waiting.into_iter().filter(|it| it.first() != message.first()));
+        self.unsent.extend(waiting.into_iter().filter(|it| !is_same_variant(it, &message)));
         self.unsent.push_back(message);
     }
 
@@ -82,7 +91,9 @@ impl Channel {
         self.reading.take_if(|it| *it == call);
         match result {
             Ok(Reply::Data { chunks, .. }) => {
-                postcard::from_bytes(&chunks.concat()).map_or(Heard::Ended, Heard::Message)
+                let message = chunks.concat();
+                self.version = driftline_codec::version_of(&message).map_or(0, Version::number);
+                driftline_codec::decode(&message).map_or(Heard::Ended, Heard::Message)
             }
             Err(error) if error.may_be_retried() => Heard::Later,
             // If the write has failed, the other side's last words may still wait to be read.

@@ -133,7 +133,7 @@ impl Collector {
     /// From its launch's arguments, or from what `save` wrote.
     pub fn decode(services: Rc<Services>, state: &[u8]) -> Result<Box<dyn Program>, String> {
         let state: State =
-            postcard::from_bytes(state).map_err(|it| format!("its state is malformed: {it}"))?;
+            driftline_codec::decode(state).map_err(|it| format!("its state is malformed: {it}"))?;
         super::check_name(&state.service.name)?;
         let (placement, watch) = (Placement::new(state.stream), Watch::default());
         Ok(Box::new(Self { services, state, offer: None, watch, placement, is_resting: false }))

@@ -66,7 +66,7 @@ struct Follower {
 impl Controller {
     pub fn launch(services: Rc<Services>, arguments: &Bytes) -> Result<Box<dyn Program>, String> {
         let (mut definition, start, purges): (Definition, _, _) =
-            postcard::from_bytes(arguments)
+            driftline_codec::decode(arguments)
                 .map_err(|error| format!("its definition is malformed: {error}"))?;
         definition.check()?;
         // Administrators see these on their terminals.

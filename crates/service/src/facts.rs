@@ -134,7 +134,7 @@ pub(super) fn key_of(name: &str) -> Option<Key> {
 }
 
 pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
-    super::encode(&(FORMAT, value)).into()
+    postcard::to_stdvec(&(FORMAT, value)).expect("plain data can be encoded")
 }
 
 /// None if another release has written it.

@@ -104,5 +104,5 @@ pub fn joining(definition: &Definition) -> bytes::Bytes {
 }
 
 fn encode(value: &impl serde::Serialize) -> bytes::Bytes {
-    postcard::to_stdvec(value).expect("plain data can be encoded").into()
+    driftline_codec::encode(value).expect("plain data can be encoded").into()
 }

@@ -37,7 +37,7 @@ pub(crate) struct Outbox(Vec<u8>);
 
 impl Outbox {
     pub fn post(&mut self, message: &impl Serialize) -> io::Result<()> {
-        let encoded = postcard::to_stdvec(message).map_err(io::Error::other)?;
+        let encoded = driftline_codec::encode(message).map_err(io::Error::other)?;
         self.0.extend((encoded.len() as u32).to_le_bytes());
         self.append(&encoded);
         Ok(())
@@ -60,5 +60,5 @@ pub(crate) fn receive<T: DeserializeOwned>(tunnel: &mut impl Read) -> io::Result
     }
     let mut encoded = vec![0; u32::from_le_bytes(length) as usize];
     tunnel.read_exact(&mut encoded)?;
-    postcard::from_bytes(&encoded).map_err(io::Error::other)
+    driftline_codec::decode(&encoded).map_err(io::Error::other)
 }

@@ -34,7 +34,9 @@ enum Command {
     /// Plants bugs in a copy of the core, one at a time, and requires the tests to catch each.
     Planted(planted::Planted),
     /// Records the formats that travel between nodes, and raises the version if they have changed.
-    Protocol,
+    Protocol(protocol::Protocol),
+    /// Makes up the source of a release with the next protocol, for `scripts/build-next-release`.
+    NextRelease(protocol::NextRelease),
 }
 
 #[derive(Args)]
@@ -89,7 +91,8 @@ fn main() -> ExitCode {
             ExitCode::SUCCESS
         }
         Command::Planted(planted) => exit_code(planted.run()),
-        Command::Protocol => exit_code(protocol::update()),
+        Command::Protocol(protocol) => exit_code(protocol.run()),
+        Command::NextRelease(next) => exit_code(next.run()),
     }
 }
 

@@ -106,7 +106,8 @@ impl Delta {
 }
 
 fn hash(entry: &Entry) -> EntryHash {
-    xxh3_64(&postcard::to_extend(entry, Vec::new()).expect("an entry can be encoded"))
+    let encoded = driftline_codec::encode_in(Some(driftline_codec::Version::newest()), entry);
+    xxh3_64(&encoded.expect("an entry can be encoded"))
 }
 
 #[cfg(test)]

@@ -36,6 +36,7 @@ struct Lease {
     since: u64,
     last_tick: u64,
     serial: Serial,
+    newest_protocol: u8,
 }
 
 impl Roster {
@@ -53,6 +54,10 @@ impl Roster {
 
     pub fn named(&self, name: &str) -> Option<NodeId> {
         self.by_name.get(name).copied()
+    }
+
+    pub fn all_read(&self, protocol: u8) -> bool {
+        self.leases.values().all(|it| crate::protocol::reads(it.newest_protocol, protocol))
     }
 
     pub fn changes(&self) -> u64 {
@@ -124,12 +129,13 @@ impl Roster {
     }
 
     /// Neither the node nor its name may be listed yet. It stays only if it is renewed.
-    pub fn insert(&mut self, entry: Entry) {
+    pub fn insert(&mut self, entry: Entry, newest_protocol: u8) {
         self.missing.retain(|name, (_, address)| *name != entry.name && *address != entry.address);
         self.outdated.0.extend((!self.has_recalled).then(|| entry.name.clone()));
         self.record(Change::Joined(entry.clone()));
         self.by_name.insert(entry.name.clone(), entry.id);
-        let lease = Lease { entry, since: self.changes, last_tick: 0, serial: Serial(0) };
+        let lease =
+            Lease { entry, since: self.changes, last_tick: 0, serial: Serial(0), newest_protocol };
         self.leases.insert(lease.entry.id, lease);
     }
 

@@ -141,6 +141,14 @@ impl Store {
         }
     }
 
+    /// Changes a record that is the arbiter's own, if the register is open and has anything else there.
+    pub fn keep(&mut self, key: Key, bytes: &[u8]) {
+        let kept = self.contents.records.get(&key);
+        if self.phase == Phase::Open && kept.is_none_or(|it| it.value != bytes) {
+            self.change(key, Some(Value::new(bytes.to_vec())));
+        }
+    }
+
     /// See `Value::while_kept`.
     pub fn remove_unkept(&mut self, is_kept: impl Fn(&str) -> bool) {
         let is_unkept = |record: &Record| record.while_kept.as_ref().is_some_and(|it| !is_kept(it));

@@ -31,7 +31,12 @@ fn register(ledger: &mut Ledger, node: u64, serial: u64, returning: bool) {
         certificate: Default::default(),
         duty: Default::default(),
     };
-    ledger.obey(Command::Register { entry, serial: Serial(serial), returning });
+    ledger.obey(Command::Register {
+        entry,
+        serial: Serial(serial),
+        returning,
+        offer: Offer::ours(returning),
+    });
 }
 
 fn pass(ledger: &mut Ledger, ticks: u64) {

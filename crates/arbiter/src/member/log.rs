@@ -4,7 +4,7 @@
 //! of etcd is exactly one batch, so every member applies the same batches in the same order.
 
 use std::convert::Infallible;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
@@ -44,8 +44,7 @@ pub async fn follow(
                     return Err(io::Error::other(format!("the log lacks revision {revision}")));
                 }
                 revision += 1;
-                let commands = postcard::from_bytes(&record.value)
-                    .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+                let commands = driftline_codec::decode(&record.value)?;
                 let replies = service.apply(commands);
                 on_applied();
                 if record.key == key && let Some(askers) = askers.take() {
@@ -55,7 +54,7 @@ pub async fn follow(
                 }
             },
             (commands, waiting) = queue.next_batch(), if writing.is_none() => {
-                let batch = postcard::to_stdvec(&commands).expect("every command can be encoded");
+                let batch = driftline_codec::encode(&commands).expect("every command can be encoded");
                 askers = Some(waiting);
                 writing = Some(Box::pin(write(grpc, &key, written, batch)));
             }

@@ -31,6 +31,7 @@ mod status;
 mod streams;
 mod top;
 mod up;
+mod upgrade;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -70,6 +71,7 @@ pub enum Command {
     ReopenRegister(reopen_register::Args),
     Join(join::Args),
     Leave(drain::Leave),
+    Upgrade(upgrade::Args),
     Door(door::Args),
     /// Run a workload on a cluster of its own, check every byte, and report
     Bench(Unparsed),
@@ -138,6 +140,7 @@ impl Command {
             Self::Uncordon(args) => args.run(&dir()?),
             Self::Join(args) => args.run(&dir()?),
             Self::Leave(args) => args.run(&dir()?),
+            Self::Upgrade(args) => args.run(&dir()?),
             Self::Door(args) => args.run(&dir()?),
             Self::Bench(_) | Self::Machine(_) | Self::Plot(_) | Self::Check(_) => (lab.run)(),
             Self::Node(args) => args.run(own, lab),

@@ -368,7 +368,7 @@ impl Crew {
         thread::spawn(move || {
             loop {
                 let report =
-                    line.receive(usize::MAX).map(|it| postcard::from_bytes(&it?.data).ok());
+                    line.receive(usize::MAX).map(|it| driftline_codec::decode(&it?.data).ok());
                 let is_last = !matches!(report, Ok(Some(_)));
                 if post.send(Event::Report(index, report)).is_err() || is_last {
                     break;
@@ -622,7 +622,7 @@ pub fn launch_stage(
     give: Vec<Endpoint>,
     on: NodeId,
 ) -> Result<()> {
-    node.launch(driftline_stage::KIND, title, &postcard::to_stdvec(plan)?, give, on.0)?;
+    node.launch(driftline_stage::KIND, title, &driftline_codec::encode(plan)?, give, on.0)?;
     Ok(())
 }
 
@@ -636,7 +636,7 @@ impl Member {
 
     /// If this fails, so does the reading of its reports.
     fn order(&self, order: Order) {
-        let data = postcard::to_stdvec(&order).expect("orders can be encoded");
+        let data = driftline_codec::encode(&order).expect("orders can be encoded");
         self.line.iter().for_each(|line| line.post(data.clone()));
     }
 }

@@ -272,8 +272,8 @@ impl<'a> Jobs<'a> {
             anyhow::Ok((id, keeper))
         };
         let answer = kept.map_or_else(connect, Ok).and_then(|(_, keeper)| {
-            keeper.send(&postcard::to_stdvec(query)?)?;
-            let answer = postcard::from_bytes(&receive(&keeper)?.data)?;
+            keeper.send(&driftline_codec::encode(query)?)?;
+            let answer = driftline_codec::decode(&receive(&keeper)?.data)?;
             self.keeper = Some((id, keeper));
             Ok(answer)
         });

@@ -37,6 +37,9 @@ pub struct Node {
     pub address: Option<SocketAddr>,
     pub pid: Option<u32>,
     pub uptime_s: Option<u64>,
+    pub release: Option<driftline_codec::Release>,
+    /// The version that it speaks.
+    pub protocol: Option<u8>,
     /// Until its certificate expires.
     pub certificate_left_s: Option<u64>,
     pub processes: Option<u64>,
@@ -132,6 +135,8 @@ impl Node {
             state: if member.departed || is_displaced { State::Adrift } else { State::Up },
             namesake: info.namesake,
             pid: Some(info.pid),
+            release: Some(info.release),
+            protocol: Some(info.protocol),
             uptime_s: Some(usage.uptime.as_secs()),
             certificate_left_s: Some(usage.certificate_left.as_secs()),
             processes: Some(usage.core.processes),

@@ -26,6 +26,8 @@ pub struct Status {
     nodes: usize,
     nodes_by_state: BTreeMap<&'static str, usize>,
     cordoned: usize,
+    /// Those whose release has a newer protocol than they speak.
+    upgraded: usize,
     /// The nodes that some other node suspects.
     suspected: BTreeSet<String>,
     /// Those whose streams wait, until they answer or are given up.
@@ -61,15 +63,20 @@ struct Detour {
 /// With the nodes that it sums up.
 pub fn take(dir: &ClusterDir) -> Result<(Status, Vec<Node>)> {
     let nodes = nodes::take(dir, &[])?;
-    let here = dir.names();
-    let asker = nodes.iter().find(|node| node.pid.is_some() && here.contains(&node.name));
-    let roll =
-        asker.and_then(|node| dir.client(&node.name).ok()?.call(Request::Arbiter, TIMEOUT).ok());
-    let arbiter = if let Some(Response::Arbiter(roll)) = roll { roll } else { Vec::new() };
+    let arbiter = roll(dir, &nodes);
     // To ask for the services would only wait for an arbiter that is lost.
     let has_arbiter = arbiter.iter().any(|it| it.trouble.is_none());
     let services = has_arbiter.then(|| services::survey_all(dir, None).ok()).flatten();
     Ok((Status::new(&nodes, arbiter, &services.map(|it| it.services).unwrap_or_default()), nodes))
+}
+
+/// The arbiter's members, unless no node of this machine can say.
+pub fn roll(dir: &ClusterDir, nodes: &[Node]) -> Vec<MemberHealth> {
+    let here = dir.names();
+    let asker = nodes.iter().find(|node| node.pid.is_some() && here.contains(&node.name));
+    let roll =
+        asker.and_then(|node| dir.client(&node.name).ok()?.call(Request::Arbiter, TIMEOUT).ok());
+    if let Some(Response::Arbiter(roll)) = roll { roll } else { Vec::new() }
 }
 
 impl Status {
@@ -101,6 +108,10 @@ impl Status {
             nodes: nodes.len(),
             nodes_by_state,
             cordoned: nodes.iter().filter(|node| node.duty == Some(Duty::Cordoned)).count(),
+            upgraded: nodes
+                .iter()
+                .filter(|it| it.release.as_ref().map(|it| it.protocol) > it.protocol)
+                .count(),
             suspected,
             unreachable,
             detours,
@@ -223,6 +234,10 @@ impl fmt::Display for Status {
         writeln!(f, "cluster    {}", if self.healthy { "healthy" } else { "NEEDS ATTENTION" })?;
         writeln!(f, "nodes      {}", states.collect::<Vec<_>>().join(", "))?;
         writeln!(f, "arbiter    {serving} of {} serving", self.arbiter.len())?;
+        if self.upgraded > 0 {
+            let Self { upgraded, nodes, .. } = self;
+            writeln!(f, "upgrade    unfinished; {upgraded} of {nodes} nodes run the new release")?;
+        }
         writeln!(f, "processes  {}", self.processes)?;
         write!(f, "streams    {}, holding {}", self.streams, size(self.buffered_bytes))?;
         match self.streams_with_one_copy {

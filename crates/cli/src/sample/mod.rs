@@ -143,9 +143,9 @@ impl PipelinePlan {
 }
 
 fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("plain data can be encoded").into()
+    driftline_codec::encode(value).expect("plain data can be encoded").into()
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
-    postcard::from_bytes(bytes).map_err(|error| error.to_string())
+    driftline_codec::decode(bytes).map_err(|error| error.to_string())
 }

@@ -63,7 +63,7 @@ impl Stage {
 
     pub fn restore(state: Bytes) -> Result<Box<dyn Program>, String> {
         let (stage, rest): (Self, _) =
-            postcard::take_from_bytes(&state).map_err(|error| error.to_string())?;
+            driftline_codec::take(&state).map_err(|error| error.to_string())?;
         if !stage.padding().eq(rest.chunks(BLOCK_BYTES)) {
             return Err("its state was damaged on the way".to_owned());
         }

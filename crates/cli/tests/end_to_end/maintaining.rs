@@ -228,7 +228,7 @@ fn a_command_and_a_node_of_different_releases_say_so_and_do_nothing() {
     let sandbox = Sandbox::with_cluster(1);
     let sockets = sandbox.path().join("cluster/sockets");
     let word = |version: u32| (0xd71f << 16 | version).to_le_bytes();
-    let (ours, theirs) = (driftline_core::PROTOCOL_VERSION, 9999);
+    let (ours, theirs) = (driftline_codec::PROTOCOL_VERSION, 9999);
 
     let mut command = UnixStream::connect(sockets.join("n0")).unwrap();
     command.write_all(&word(theirs)).unwrap();

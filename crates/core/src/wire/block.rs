@@ -3,7 +3,6 @@
 
 use bytes::Bytes;
 use postcard::de_flavors::{Flavor, Slice};
-use serde::Deserialize;
 
 use super::{DecodeError, Frame, Message, ToInbox, ToTarget};
 use crate::stream::Item;
@@ -32,7 +31,7 @@ fn decode_around_block(bytes: &Bytes) -> Option<Message> {
     let block_bytes_min = BLOCK_BYTES_MIN.max(bytes.len().saturating_sub(REST_BYTES_MAX));
     let input = Skipping { input: Slice::new(bytes), block_bytes_min, block: None };
     let mut decoder = postcard::Deserializer::from_flavor(input);
-    let mut message = Message::deserialize(&mut decoder).ok()?;
+    let mut message = driftline_codec::compact::read(&mut decoder).ok()?;
     let ([], block) = decoder.finalize().ok()? else { return None };
     match (&mut message, block) {
         (_, None) => {}

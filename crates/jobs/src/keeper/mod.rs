@@ -132,14 +132,14 @@ impl Keeper {
     /// A user sends this, so it is only a description, and none of a keeper's state.
     pub fn first(description: &[u8], site: Rc<Site>) -> Result<Box<dyn Program>, String> {
         let description: Description =
-            postcard::from_bytes(description).or(Err("its description is malformed"))?;
+            driftline_codec::decode(description).or(Err("its description is malformed"))?;
         let numbers = 0..(OUTPUTS + description.stages.len()) as u64;
         let sources = numbers.map(|it| Source::new(Some(Descriptor(it)), Position::default()));
         Ok(Box::new(Self { site, ..Self::new(Record::new(description), sources.collect()) }))
     }
 
     fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("plain data can be encoded").into()
+        driftline_codec::encode(self).expect("plain data can be encoded").into()
     }
 
     pub fn decode(state: &[u8], site: Rc<Site>) -> Result<Box<dyn Program>, String> {
@@ -147,7 +147,7 @@ impl Keeper {
             it.sources.len() == OUTPUTS + it.record.stages.len()
                 && it.record.spools.iter().all(|it| it.is_sound())
         };
-        let keeper = postcard::from_bytes(state).ok().filter(is_sound);
+        let keeper = driftline_codec::decode(state).ok().filter(is_sound);
         Ok(Box::new(Self { site, ..keeper.ok_or("its state is malformed")? }))
     }
 
@@ -346,7 +346,7 @@ impl Keeper {
 }
 
 fn write(to: Descriptor, message: &impl Serialize, pass: Vec<Descriptor>) -> Request {
-    let data = postcard::to_stdvec(message).expect("plain data can be encoded").into();
+    let data = driftline_codec::encode(message).expect("plain data can be encoded").into();
     Request::Write { to, data, pass, chained: false }
 }
 
@@ -429,6 +429,6 @@ impl Program for Keeper {
     }
 
     fn save(&self, into: &mut Vec<u8>) -> Result<(), String> {
-        postcard::to_io(self, into).map(drop).map_err(|error| error.to_string())
+        driftline_codec::append(self, into).map_err(|error| error.to_string())
     }
 }

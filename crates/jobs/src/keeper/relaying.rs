@@ -37,7 +37,7 @@ impl Keeper {
         written.retain(|it| due.contains(&it.2));
         for relay in due {
             let order =
-                postcard::to_stdvec(&Order::GroupSignal(relay)).expect("orders can be encoded");
+                driftline_codec::encode(&Order::GroupSignal(relay)).expect("orders can be encoded");
             for to in self.sources[OUTPUTS..].iter().filter_map(|it| it.descriptor) {
                 if !written.iter().any(|it| (it.1, it.2) == (to, relay)) {
                     let data = Sequence::default().encode(Message::Repeatable(&order)).into();

@@ -67,7 +67,7 @@ impl Keeper {
                 Some(Withheld::Answer { reader, mut answer }) => {
                     let outputs = answer.outputs.iter_mut().zip(&self.record.spools);
                     outputs.for_each(|(it, spool)| it.lent_until = spool.lent_to_others(reader));
-                    channel.send(&answer);
+                    channel.answer(&answer);
                 }
                 None => {}
             }
@@ -204,7 +204,7 @@ impl Keeper {
 
     /// A write that is refused is not made again, since the command asks until the stages have ended.
     fn signal(&self, cx: &mut Context, signal: i32) {
-        let order = postcard::to_stdvec(&Order::Signal(signal)).expect("orders can be encoded");
+        let order = driftline_codec::encode(&Order::Signal(signal)).expect("orders can be encoded");
         let number = SIGNALS.iter().take_while(|&&it| it != signal).count();
         let data = Sequence::starting_at(number as u64).encode(Message::Data(&order));
         for to in self.sources[OUTPUTS..].iter().filter_map(|it| it.descriptor) {

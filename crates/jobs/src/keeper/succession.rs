@@ -231,7 +231,7 @@ fn listen_to(cx: &mut Context, rival: Descriptor) -> CallId {
 
 fn message<T: DeserializeOwned>(result: Result<Reply, CallError>) -> Option<T> {
     let Ok(Reply::Data { chunks, .. }) = result else { return None };
-    postcard::from_bytes(&chunks.concat()).ok()
+    driftline_codec::decode(&chunks.concat()).ok()
 }
 
 fn look_for_rival(cx: &mut Context, name: String) -> (CallId, Purpose) {

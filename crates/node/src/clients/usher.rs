@@ -40,7 +40,7 @@ pub(super) fn start(
         .spawn()?;
     // If it has died, waiting for it says so.
     let mut failure = Vec::new();
-    if postcard::to_io(&(command, warrant), io::BufWriter::new(&ours)).is_ok() {
+    if driftline_codec::encode(&(command, warrant)).is_ok_and(|it| (&ours).write_all(&it).is_ok()) {
         ours.shutdown(Shutdown::Write).and_then(|()| hear_out(&child, &ours, &mut failure)).ok();
     }
     let failure = String::from_utf8_lossy(&failure);
@@ -70,7 +70,7 @@ pub fn usher() -> io::Result<()> {
     let mut orders = Vec::new();
     node.read_to_end(&mut orders)?;
     let (command, warrant): (Command, Warrant) =
-        postcard::from_bytes(&orders).map_err(io::Error::other)?;
+        driftline_codec::decode(&orders).map_err(io::Error::other)?;
     sys::close_inherited_on_exec();
     memory::rank_as_helper();
     memory::rank_as_program();

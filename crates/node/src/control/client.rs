@@ -50,7 +50,7 @@ impl ClientError {
     /// Whether the node speaks another protocol.
     pub fn is_mismatch(&self) -> bool {
         let Self::Lost { source, .. } = self else { return false };
-        source.get_ref().is_some_and(|it| it.is::<driftline_arbiter::Mismatch>())
+        source.get_ref().is_some_and(|it| it.is::<driftline_codec::Mismatch>())
     }
 }
 

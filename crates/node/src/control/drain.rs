@@ -21,6 +21,10 @@ pub struct DrainReport {
     pub straggling: u64,
     /// The first of those, doors first.
     pub stragglers: Vec<Straggler>,
+    /// For each door, the service whose it is, if any. A restart keeps only those ports open.
+    pub doors: Vec<Option<String>>,
+    /// No process is left but doors, their connections and services' controllers.
+    pub has_only_doors: bool,
 }
 
 /// A process that a drain has not been able to move.
@@ -37,5 +41,21 @@ impl DrainReport {
     /// The node can be switched off.
     pub fn is_done(&self) -> bool {
         self.duty == Duty::Drained && self.announced
+    }
+
+    /// All that is left, if anything, is what SIGTERM hands over to the next daemon.
+    pub fn may_restart(&self) -> bool {
+        let Holdings { moves, mirrors, relaying, .. } = self.left;
+        let waits_for_doors =
+            self.has_only_doors && self.stragglers.iter().any(Straggler::is_at_a_door);
+        let is_spared =
+            self.duty.is_leaving() && self.announced && [moves, mirrors, relaying.links] == [0; 3];
+        self.is_done() || (waits_for_doors && is_spared)
+    }
+}
+
+impl Straggler {
+    pub fn is_at_a_door(&self) -> bool {
+        matches!(self.anchor, Some(Anchor::Door | Anchor::Connection))
     }
 }

@@ -13,8 +13,17 @@ const MESSAGE_BYTES_MAX: usize = 1 << 10;
 /// The bytes go to a node and to a client, cut up as the first of them says.
 pub fn control(bytes: &[u8]) {
     let Some((&cut, stream)) = bytes.split_first() else { return };
-    assert_eq!(receive::<Request>(stream, 16 << 10), receive(stream, usize::from(cut) + 1));
-    receive::<Incoming>(stream, 16 << 10);
+    for stream in [stream, &with_version(stream).unwrap_or_default()] {
+        assert_eq!(receive::<Request>(stream, 16 << 10), receive(stream, usize::from(cut) + 1));
+        receive::<Incoming>(stream, 16 << 10);
+    }
+}
+
+/// Gives the first message this release's version, so that the corpus outlives one.
+fn with_version(stream: &[u8]) -> Option<Vec<u8>> {
+    let (length, rest) = stream.split_first_chunk()?;
+    let length = u32::from_le_bytes(*length).checked_add(1)?.to_le_bytes();
+    Some([&length[..], &[driftline_codec::Version::newest().number()], rest].concat())
 }
 
 fn receive<T: DeserializeOwned>(stream: &[u8], write_bytes: usize) -> Vec<T> {

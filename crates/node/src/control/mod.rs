@@ -47,7 +47,7 @@ pub const CLOSED_DOOR_SUFFIX: &str = ".closed";
 
 /// The words of an encoded reply that refuses a request.
 pub fn refusal_in(reply: &[u8]) -> String {
-    match postcard::from_bytes(reply) {
+    match driftline_codec::decode(reply) {
         Ok(Incoming::Reply(_, Err(refusal))) => refusal.to_string(),
         _ => "the node's answer makes no sense".to_owned(),
     }
@@ -141,6 +141,13 @@ pub enum Request {
     /// For a drain that is under way: the stages that it has failed to move by then are ended, and are warned
     /// so much earlier. It replaces any earlier deadline. Replies `Drain`.
     DrainWithin { time: std::time::Duration, grace: std::time::Duration },
+    /// Asks the arbiter to have the cluster speak this node's newest protocol. It does so only if every node
+    /// reads that, and none is missing. Replies `Done` at once; `Info` shows the outcome.
+    RaiseProtocol,
+    /// Replies `Upgrade`, with what the register has of the upgrade under way.
+    Upgrade,
+    /// Replaces or removes that. Replies `Done`, once it is durable.
+    SetUpgrade(Option<Vec<u8>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,6 +177,7 @@ pub enum Response {
     Missed(Vec<MissedRun>),
     Service(service::Response),
     Load(NodeLoad, Vec<Candidate>),
+    Upgrade(Option<Vec<u8>>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -257,6 +265,9 @@ pub struct Info {
     pub roster_size: u32,
     /// Where another daemon runs under its name.
     pub namesake: Option<SocketAddr>,
+    pub release: driftline_codec::Release,
+    /// The version that it speaks.
+    pub protocol: u8,
 }
 
 /// A run of a node, on whose account another keeps or awaits something.

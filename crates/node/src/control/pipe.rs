@@ -1,12 +1,11 @@
-//! Messages over a non-blocking Unix socket: each a 32-bit length, then its postcard encoding.
+//! Messages over a non-blocking Unix socket: each a 32-bit length, then its encoding.
 //!
-//! A client starts with its version in place of a length, and a node of another version answers with
-//! its own and hangs up. That is all that different releases need agree on.
+//! A client starts with its newest version in place of a length. A node that has none in common with it
+//! answers with its own and hangs up. That is all that distant releases need agree on.
 
 use std::io::{self, ErrorKind, Read, Write};
 
-use driftline_arbiter::Mismatch;
-use driftline_core::PROTOCOL_VERSION;
+use driftline_codec::{Error, Mismatch, Version};
 use mio::net::UnixStream;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -22,6 +21,8 @@ pub(super) struct Pipe {
     pub message_bytes_max: usize,
     /// The version may come only as the first word.
     has_begun: bool,
+    /// That of the last message received, and so of those that are sent.
+    version: Option<Version>,
     received: Backlog,
     unsent: Backlog,
 }
@@ -58,20 +59,23 @@ impl Pipe {
             socket,
             message_bytes_max,
             has_begun: false,
+            version: None,
             received: Backlog::default(),
             unsent: Backlog::default(),
         }
     }
 
     pub fn queue_version(&mut self) {
-        self.unsent.bytes.extend((VERSION_MARK << 16 | PROTOCOL_VERSION).to_le_bytes());
+        let word = VERSION_MARK << 16 | u32::from(Version::newest().number());
+        self.unsent.bytes.extend(word.to_le_bytes());
     }
 
     pub fn queue(&mut self, message: &impl Serialize) {
         let bytes = &mut self.unsent.bytes;
         let header = bytes.len();
         bytes.extend([0; HEADER_BYTES]);
-        postcard::to_io(message, &mut *bytes).expect("control messages can be encoded");
+        driftline_codec::append_in(self.version, message, bytes)
+            .expect("control messages can be encoded");
         // One that is too long for the header is too long for its receiver too.
         let length = u32::try_from(bytes.len() - header - HEADER_BYTES).unwrap_or(u32::MAX);
         bytes[header..][..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
@@ -135,17 +139,20 @@ impl Pipe {
         Ok(self.parse()?.map_or(Received::Part, Received::Message))
     }
 
+    fn refuse(&mut self, mismatch: Mismatch) -> io::Error {
+        self.queue_version();
+        self.flush().ok();
+        mismatch.into()
+    }
+
     fn parse<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
         let invalid = |reason: String| io::Error::new(ErrorKind::InvalidData, reason);
         if let Some(word) = self.received.rest().first_chunk().copied().map(u32::from_le_bytes)
             && !std::mem::replace(&mut self.has_begun, true)
             && word >> 16 == VERSION_MARK
         {
-            let theirs = word & 0xffff;
-            if theirs != PROTOCOL_VERSION {
-                self.queue_version();
-                self.flush().ok();
-                return Err(io::Error::new(ErrorKind::InvalidData, Mismatch { theirs }));
+            if let Err(mismatch) = Version::shared_with(word & 0xffff) {
+                return Err(self.refuse(mismatch));
             }
             self.received.consume(HEADER_BYTES);
         }
@@ -159,8 +166,12 @@ impl Pipe {
             )));
         }
         let Some(body) = rest.get(..length) else { return Ok(None) };
-        let message = postcard::from_bytes(body)
-            .map_err(|error| invalid(format!("it sent a malformed message ({error})")))?;
+        self.version = driftline_codec::version_of(body);
+        let message = match driftline_codec::decode(body) {
+            Ok(message) => message,
+            Err(Error::Mismatch(mismatch)) => return Err(self.refuse(mismatch)),
+            Err(error) => return Err(invalid(format!("it sent a malformed message ({error})"))),
+        };
         self.received.consume(HEADER_BYTES + length);
         Ok(Some(message))
     }

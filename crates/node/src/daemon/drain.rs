@@ -257,6 +257,8 @@ impl Daemon {
         DrainReport {
             duty,
             announced: self.core.is_announced(),
+            doors: self.host.services_of_doors(),
+            has_only_doors: self.host.has_only_doors(),
             is_cordon_saved: self.is_cordon_saved(),
             targets: self.peers.names.open().iter().filter(|&&node| node != me).count() as u32,
             moved: self.evacuation.as_ref().map_or(0, |it| it.moved),

@@ -1,5 +1,5 @@
 //! The daemon's own business with the arbiter's register: it keeps its cordon there, and passes on an
-//! administrator's word to reopen it.
+//! administrator's word to reopen it, and the record of an upgrade.
 
 use driftline_arbiter::register::{Expect, Key, Operation, Pending, Reply, Table, Value};
 use driftline_core::{Duty, Input};
@@ -15,7 +15,7 @@ pub(super) struct Registrar {
     /// What the register was last heard to have.
     heard: Option<bool>,
     saving: Saving,
-    reopenings: Vec<(Asker, Pending)>,
+    errands: Vec<(Asker, Pending, Wording)>,
 }
 
 impl Registrar {
@@ -23,6 +23,12 @@ impl Registrar {
         self.is_cordoned.is_none()
     }
 }
+
+/// How the register's reply is passed on to an administrator.
+type Wording = fn(&Reply) -> Response;
+
+/// In `Table::Cluster`. Only `driftline upgrade` knows what its record means.
+const UPGRADE: &str = "upgrade";
 
 #[derive(Default)]
 enum Saving {
@@ -42,11 +48,8 @@ impl Daemon {
     }
 
     fn save_cordon(&mut self, is_cordoned: bool) {
-        let (key, expect) = (Key::new(Table::Cordons, &self.host.identity().name), Expect::Any);
-        let operation = match is_cordoned {
-            true => Operation::Set { key, expect, value: Value::new(Vec::new()) },
-            false => Operation::Remove { key, expect },
-        };
+        let key = Key::new(Table::Cordons, &self.host.identity().name);
+        let operation = put(key, is_cordoned.then(Vec::new));
         self.registrar.is_cordoned = Some(is_cordoned);
         self.registrar.saving = Saving::UnderWay(self.arbiter.register().call(operation));
     }
@@ -62,20 +65,38 @@ impl Daemon {
     }
 
     pub(super) fn reopen_register(&mut self, asker: Asker) {
-        self.registrar.reopenings.push((asker, self.arbiter.register().call(Operation::Reopen)));
+        self.pass_on(asker, Operation::Reopen, |it| {
+            Response::Reopened(matches!(it, Reply::Changed(_)))
+        });
+    }
+
+    pub(super) fn read_upgrade(&mut self, asker: Asker) {
+        self.pass_on(asker, Operation::Get(Key::new(Table::Cluster, UPGRADE)), |it| match it {
+            Reply::Found(Some(record)) => Response::Upgrade(Some(record.value.clone())),
+            _ => Response::Upgrade(None),
+        });
+    }
+
+    pub(super) fn set_upgrade(&mut self, asker: Asker, record: Option<Vec<u8>>) {
+        let operation = put(Key::new(Table::Cluster, UPGRADE), record);
+        self.pass_on(asker, operation, |_| Response::Done);
+    }
+
+    fn pass_on(&mut self, asker: Asker, operation: Operation, wording: Wording) {
+        self.registrar.errands.push((asker, self.arbiter.register().call(operation), wording));
     }
 
     /// Due after a wake-up, and in each turn while it `awaits_cordon`, before any request is heard.
     pub(super) fn attend_register(&mut self) {
-        let Registrar { saving, reopenings, .. } = &mut self.registrar;
+        let Registrar { saving, errands, .. } = &mut self.registrar;
         if let Saving::UnderWay(pending) = saving
             && let Some(outcome) = pending.outcome()
         {
             *saving = if outcome.is_ok() { Saving::Done } else { Saving::Failed };
         }
-        reopenings.retain(|(asker, pending)| {
+        errands.retain(|(asker, pending, wording)| {
             let reply = pending.outcome().map(|outcome| match outcome {
-                Ok(reply) => Ok(Response::Reopened(matches!(reply, Reply::Changed(_)))),
+                Ok(reply) => Ok(wording(reply)),
                 Err(error) => Err(Refusal::Failed(error.to_string())),
             });
             reply.map(|reply| self.host.notices.push(Notice::Reply(*asker, reply))).is_none()
@@ -95,5 +116,12 @@ impl Daemon {
             (Some(own), Some(stored)) if is_news && own != stored => self.save_cordon(own),
             _ => {}
         }
+    }
+}
+
+fn put(key: Key, value: Option<Vec<u8>>) -> Operation {
+    match value {
+        Some(value) => Operation::Set { key, expect: Expect::Any, value: Value::new(value) },
+        None => Operation::Remove { key, expect: Expect::Any },
     }
 }

@@ -220,6 +220,18 @@ impl Daemon {
                 self.reopen_register(asker);
                 return Ok(None);
             }
+            Request::RaiseProtocol => {
+                self.arbiter.raise_protocol();
+                Response::Done
+            }
+            Request::Upgrade => {
+                self.read_upgrade(asker);
+                return Ok(None);
+            }
+            Request::SetUpgrade(record) => {
+                self.set_upgrade(asker, record);
+                return Ok(None);
+            }
             Request::DrainReport => Response::Drain(self.drain_report()),
             Request::Fetch { process, ticket } => {
                 if let Some(client) = self.control.release(asker) {
@@ -258,6 +270,8 @@ impl Daemon {
             pid: std::process::id(),
             roster_size: self.peers.listed().len() as u32,
             namesake: self.namesake(),
+            release: driftline_codec::Release::ours(),
+            protocol: driftline_codec::Version::spoken().number(),
         }
     }
 

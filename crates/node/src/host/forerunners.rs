@@ -16,7 +16,7 @@ impl Host {
         self.processes.get_mut(&id).into_iter().for_each(|it| it.approach = Some(attempt));
         self.run(id, |program, cx| own = program.approach(cx, last_try.as_deref()));
         let passport =
-            self.processes.get(&id).and_then(|it| postcard::to_stdvec(&it.passport).ok());
+            self.processes.get(&id).and_then(|it| driftline_codec::encode(&it.passport).ok());
         self.inputs.push_back(match passport.zip(own) {
             Some((passport, own)) => {
                 Input::Forerunner { id: attempt, state: [passport, own].concat().into() }

@@ -186,6 +186,11 @@ impl Process {
         }
     }
 
+    pub fn service(&self) -> Option<&str> {
+        let Body::Alive(program) = &self.body else { return None };
+        program.service()
+    }
+
     pub fn anchor(&self) -> Option<Anchor> {
         match &self.body {
             Body::Alive(program) => program.anchor(),
@@ -217,7 +222,8 @@ impl Process {
     }
 
     pub fn save(&self) -> Result<Bytes, String> {
-        let mut state = postcard::to_stdvec(&self.passport).map_err(|error| error.to_string())?;
+        let mut state =
+            driftline_codec::encode(&self.passport).map_err(|error| error.to_string())?;
         match &self.body {
             Body::Unborn(arguments) => state.extend_from_slice(arguments),
             Body::Alive(program) => program.save(&mut state)?,
@@ -240,7 +246,7 @@ impl Process {
 impl Passport {
     /// Returns the program's part of the state as well.
     pub fn read(state: &Bytes) -> Result<(Self, Bytes), String> {
-        let (mut passport, rest): (Passport, _) = postcard::take_from_bytes(state)
+        let (mut passport, rest): (Passport, _) = driftline_codec::take(state)
             .map_err(|error| format!("its state is malformed: {error}"))?;
         if passport.calls_made > u64::MAX / 2 {
             return Err("its state is malformed: no process makes so many calls".to_owned());

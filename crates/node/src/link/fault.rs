@@ -2,7 +2,7 @@
 
 use std::io;
 
-use driftline_core::{NodeId, PROTOCOL_VERSION};
+use driftline_core::NodeId;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Fault {
@@ -20,8 +20,8 @@ pub(crate) enum Fault {
     Stale,
     #[error("it sent {0}")]
     Malformed(&'static str),
-    #[error("it speaks protocol {0} and this node {PROTOCOL_VERSION}; run one release on both")]
-    Version(u32),
+    #[error(transparent)]
+    Version(driftline_codec::Mismatch),
     #[error("it claims to be `{0}`, but its certificate was issued for another name")]
     Impostor(String),
     #[error("the certificate of `{0}` is no node's")]

@@ -3,7 +3,7 @@
 //! It starts with the protocol's version, which is all that different releases need agree on.
 
 use driftline_arbiter::Entry;
-use driftline_core::{NodeId, PROTOCOL_VERSION};
+use driftline_core::NodeId;
 use driftline_mesh::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -44,18 +44,15 @@ impl Greeting {
     pub fn to_piece(&self) -> Vec<u8> {
         let mut piece = Vec::new();
         pieces::put_whole(&mut piece, |into| {
-            into.extend(PROTOCOL_VERSION.to_le_bytes());
-            postcard::to_io(self, into).expect("a greeting can be encoded");
+            driftline_codec::append(self, into).expect("a greeting can be encoded");
         });
         piece
     }
 
     pub fn decode(frame: &[u8]) -> Result<Self, Fault> {
-        let malformed = || Fault::Malformed("a malformed greeting");
-        let (version, body) = frame.split_first_chunk().ok_or_else(malformed)?;
-        match u32::from_le_bytes(*version) {
-            PROTOCOL_VERSION => postcard::from_bytes(body).map_err(|_| malformed()),
-            other => Err(Fault::Version(other)),
-        }
+        driftline_codec::decode(frame).map_err(|error| match error {
+            driftline_codec::Error::Mismatch(mismatch) => Fault::Version(mismatch),
+            driftline_codec::Error::Malformed(_) => Fault::Malformed("a malformed greeting"),
+        })
     }
 }

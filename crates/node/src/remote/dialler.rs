@@ -52,7 +52,7 @@ impl Papers {
         let Response::Pass(issued) = answer.map_err(io::Error::other)? else {
             return Err(io::Error::other(issuer.unexpected()));
         };
-        let claim: Claim = postcard::from_bytes(&issued.pass.claim).map_err(io::Error::other)?;
+        let claim: Claim = driftline_codec::decode(&issued.pass.claim).map_err(io::Error::other)?;
         let config = issued.client_config().map_err(io::Error::other)?.into();
         Ok(Self { issued: *issued, config, from: claim.from }.into())
     }

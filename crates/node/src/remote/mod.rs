@@ -14,8 +14,7 @@ use std::net::{IpAddr, TcpStream};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use driftline_arbiter::Mismatch;
-use driftline_core::PROTOCOL_VERSION;
+use driftline_codec::Version;
 use driftline_pki::Pass;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -90,10 +89,10 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// The protocol's version, a length, and the message.
+/// The sender's newest version, a length, and the message.
 fn send(to: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
-    let body = postcard::to_stdvec(message).map_err(io::Error::other)?;
-    let header = [PROTOCOL_VERSION, body.len() as u32].map(u32::to_le_bytes);
+    let body = driftline_codec::encode_in_both(message)?;
+    let header = [Version::newest().into(), body.len() as u32].map(u32::to_le_bytes);
     to.write_all(&[header.as_flattened(), &body].concat())?;
     to.flush()
 }
@@ -102,13 +101,11 @@ fn receive<T: DeserializeOwned>(from: &mut impl Read, bytes_max: usize) -> io::R
     let mut header = [[0; 4]; 2];
     from.read_exact(header.as_flattened_mut())?;
     let [theirs, length] = header.map(u32::from_le_bytes);
-    if theirs != PROTOCOL_VERSION {
-        return Err(io::Error::other(Mismatch { theirs }));
-    }
+    Version::shared_with(theirs)?;
     if length as usize > bytes_max {
         return Err(io::Error::other("its greeting is too long"));
     }
     let mut body = vec![0; length as usize];
     from.read_exact(&mut body)?;
-    postcard::from_bytes(&body).map_err(io::Error::other)
+    driftline_codec::decode(&body).map_err(io::Error::other)
 }

@@ -78,7 +78,7 @@ impl Server {
 
     pub fn issue(&self, us: &Identity, user: &Owner, key: PublicKey) -> Result<IssuedPass, Error> {
         let claim = Claim { user: user.clone(), from: us.address.ip() };
-        let claim = postcard::to_stdvec(&claim).expect("a claim can be encoded");
+        let claim = driftline_codec::encode_in_both(&claim).expect("a claim can be encoded");
         self.credentials.issue_pass(&us.name, key, claim, &self.shared.trust())
     }
 
@@ -180,7 +180,7 @@ impl Shared {
         from: IpAddr,
     ) -> Result<Owner, &'static str> {
         pass.check(&self.trust(), tls, proof)?;
-        let claim: Claim = postcard::from_bytes(&pass.claim).map_err(|_| "it is malformed")?;
+        let claim: Claim = driftline_codec::decode(&pass.claim).map_err(|_| "it is malformed")?;
         if claim.from != from {
             return Err("it was issued on another machine");
         }

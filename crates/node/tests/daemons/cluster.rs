@@ -247,7 +247,7 @@ impl Cluster {
     }
 
     pub fn command(&mut self, process: ProcessId, command: &Command) {
-        let message = postcard::to_stdvec(command).unwrap().into();
+        let message = driftline_codec::encode(command).unwrap().into();
         self.ask(self.home(process), Request::Message { process, message });
     }
 
@@ -342,7 +342,7 @@ impl Cluster {
                         self.reports.push((process, Report::Started));
                     }
                     Incoming::Event(Event::Emitted { process, data }) => {
-                        self.reports.push((process, postcard::from_bytes(&data).unwrap()));
+                        self.reports.push((process, driftline_codec::decode(&data).unwrap()));
                     }
                     _ => {}
                 }

@@ -5,7 +5,8 @@ use std::net::TcpListener;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 
-use driftline_core::{MoveOutcome, MoveRefusal, NodeId, PROTOCOL_VERSION, Request as Call};
+use driftline_codec::PROTOCOL_VERSION;
+use driftline_core::{MoveOutcome, MoveRefusal, NodeId, Request as Call};
 use driftline_node::control::{ClientError, Refusal, Request};
 use driftline_node::program::Launch;
 use driftline_node::{Config, Error};

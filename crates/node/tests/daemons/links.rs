@@ -5,7 +5,8 @@ use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use driftline_core::{Duty, NodeId, PROTOCOL_VERSION};
+use driftline_codec::PROTOCOL_VERSION;
+use driftline_core::{Duty, NodeId};
 use driftline_mesh::DEADLINE;
 use driftline_node::Identity;
 use driftline_pki::{Authority, Credentials, server_name};
@@ -55,15 +56,15 @@ fn greet(
         Duty::Open,
         DEADLINE,
     );
-    let body = postcard::to_stdvec(&(kind, entry, to.id, rest)).unwrap();
-    let header = [4 + body.len() as u32, version].map(u32::to_le_bytes);
-    tls.write_all(&[header.as_flattened(), &body].concat()).ok();
+    let mut body = driftline_codec::encode(&(kind, entry, to.id, rest)).unwrap();
+    body[0] = version as u8;
+    tls.write_all(&[&(body.len() as u32).to_le_bytes()[..], &body].concat()).ok();
     tls
 }
 
 fn is_welcomed(tls: &mut Tls) -> bool {
-    let mut answer = [0; 9];
-    tls.read_exact(&mut answer).is_ok() && answer[8] == 1
+    let mut answer = [0; 6];
+    tls.read_exact(&mut answer).is_ok() && answer[5] == 1
 }
 
 /// Has node `a` drop its link to node `b`, and whatever is on its way, without warning. It dials `a` as

@@ -67,7 +67,7 @@ struct Actor {
 }
 
 pub fn all() -> Programs {
-    let make = |state: Bytes| match postcard::from_bytes::<Actor>(&state) {
+    let make = |state: Bytes| match driftline_codec::decode::<Actor>(&state) {
         Ok(actor) => Ok(Box::new(actor) as Box<dyn Program>),
         Err(error) => Err(error.to_string()),
     };
@@ -75,7 +75,7 @@ pub fn all() -> Programs {
         if state.len() >= SLUGGARD_BYTES {
             std::thread::sleep(Duration::from_millis(10));
         }
-        if let Ok(Actor { role: Role::Latecomer, .. }) = postcard::from_bytes(&state) {
+        if let Ok(Actor { role: Role::Latecomer, .. }) = driftline_codec::decode(&state) {
             IS_ARRIVING.store(true, Ordering::SeqCst);
             eventually("leave to arrive", || (!IS_ARRIVING.load(Ordering::SeqCst)).then_some(()));
         }
@@ -99,7 +99,7 @@ pub fn pattern(offset: u64, length: usize) -> Vec<u8> {
 impl Role {
     pub fn launch(self) -> Launch {
         let actor = Actor { role: self, carried: 0, finishing: false, backing_off: false };
-        let arguments = postcard::to_stdvec(&actor).unwrap().into();
+        let arguments = driftline_codec::encode(&actor).unwrap().into();
         Launch { kind: "actor".to_owned(), command: "an actor".to_owned(), arguments }
     }
 }
@@ -178,7 +178,7 @@ impl Program for Actor {
     }
 
     fn message(&mut self, cx: &mut Context, message: Bytes) {
-        let call = match postcard::from_bytes(&message).unwrap() {
+        let call = match driftline_codec::decode(&message).unwrap() {
             Command::Call(request) => cx.call(request),
             Command::Spawn(given, role, on) => cx.spawn(given, role.launch(), Some(on)),
             Command::Launch(launch, on) => cx.spawn(Vec::new(), launch, on),
@@ -195,7 +195,7 @@ impl Program for Actor {
     }
 
     fn save(&self, into: &mut Vec<u8>) -> Result<(), String> {
-        postcard::to_io(self, &mut *into).unwrap();
+        driftline_codec::append(self, into).unwrap();
         if let Role::Sluggard = self.role {
             into.extend([0; SLUGGARD_BYTES]);
         }
@@ -208,5 +208,5 @@ fn write(cx: &mut Context, data: Vec<u8>) {
 }
 
 fn report(cx: &mut Context, report: &Report) {
-    cx.emit(postcard::to_stdvec(report).unwrap().into());
+    cx.emit(driftline_codec::encode(report).unwrap().into());
 }

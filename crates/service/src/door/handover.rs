@@ -52,7 +52,7 @@ impl Kept {
         let mut kept = Self::default();
         for bundle in fetch(&beside(control)).into_iter().chain(stored) {
             while let Ok((bytes, sockets)) = receive(bundle.as_fd(), RecvFlags::DONTWAIT)
-                && let Ok(labels) = postcard::from_bytes::<Vec<Label>>(&bytes)
+                && let Ok(labels) = driftline_codec::decode::<Vec<Label>>(&bytes)
             {
                 let until = Some(Instant::now() + PATIENCE);
                 kept.sockets
@@ -101,7 +101,11 @@ impl Kept {
         let all: Vec<_> = self.sockets.iter().map(|(label, it)| (label, it.0.as_fd())).collect();
         for some in all.chunks(PASSED_MAX) {
             let (labels, sockets): (Vec<&Label>, Vec<_>) = some.iter().copied().unzip();
-            send(ours.as_fd(), &postcard::to_stdvec(&labels).map_err(io::Error::other)?, &sockets)?;
+            send(
+                ours.as_fd(),
+                &driftline_codec::encode(&labels).map_err(io::Error::other)?,
+                &sockets,
+            )?;
         }
         systemd.inspect(|systemd| systemd.store(bundle.as_fd()));
         let path = beside(control);

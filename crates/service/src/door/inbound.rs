@@ -136,6 +136,10 @@ impl Program for InboundDoor {
         Some(Anchor::Door)
     }
 
+    fn service(&self) -> Option<&str> {
+        self.route.is_service.then_some(&self.route.name)
+    }
+
     fn start(&mut self, cx: &mut Context) {
         if let Err(error) = cx.watch(&self.listener) {
             warn!("cannot open the door to `{}`: {error}", self.route.name);

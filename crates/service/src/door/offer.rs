@@ -49,7 +49,7 @@ impl Word {
 
 impl Peers {
     pub(super) fn frame(&self) -> Vec<u8> {
-        frame(&postcard::to_stdvec(self).expect("addresses are plain data"))
+        frame(&driftline_codec::encode(self).expect("addresses are plain data"))
     }
 }
 
@@ -69,7 +69,7 @@ impl Reader {
             (self.early_bytes + length <= EARLY_BYTES_MAX).then_some(())?;
             match (rest.get(..length), self.peers) {
                 (None, _) => break,
-                (Some(frame), None) => self.peers = Some(postcard::from_bytes(frame).ok()?),
+                (Some(frame), None) => self.peers = Some(driftline_codec::decode(frame).ok()?),
                 (Some([]), _) => self.has_ended = true,
                 (Some(frame), _) => {
                     self.early_bytes += length;

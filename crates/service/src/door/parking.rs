@@ -60,8 +60,8 @@ pub(super) fn restore(
     state: Bytes,
     unpack: Unpack,
 ) -> Result<Box<dyn Program>, String> {
-    let (address, seat, packed, completions) =
-        postcard::from_bytes(&state).map_err(|error| format!("its state is malformed: {error}"))?;
+    let (address, seat, packed, completions) = driftline_codec::decode(&state)
+        .map_err(|error| format!("its state is malformed: {error}"))?;
     let parked = Parked { address, seat, packed, completions, share: None, unpack };
     Ok(Box::new(Parking { doors, place: Place::Away(Box::new(parked)) }))
 }
@@ -190,14 +190,14 @@ impl Program for Parking {
                 let (share, packed) = program.pack().ok_or("it is about to open or to end")?;
                 let seat =
                     Seat { payer: share.payer(), is_outbound: share.is_of(&self.doors.outbound) };
-                postcard::to_io(&(address, seat, packed, Vec::<Completion>::new()), into)
+                driftline_codec::append(&(address, seat, packed, Vec::<Completion>::new()), into)
             }
             Place::Away(it) => {
-                postcard::to_io(&(&it.address, it.seat, &it.packed, &it.completions), into)
+                driftline_codec::append(&(&it.address, it.seat, &it.packed, &it.completions), into)
             }
             _ => return Err("it is pinned to its node".to_owned()),
         };
-        saved.map(drop).map_err(|error| error.to_string())
+        saved.map_err(|error| error.to_string())
     }
 
     fn departed(&mut self) {

@@ -115,7 +115,7 @@ impl Mask {
         self.log.read_exact_at(&mut bytes, self.read_bytes)?;
         let (mut denials, mut unread) = (Denials::default(), &bytes[..]);
         // The last entry may be half written.
-        while let Ok((path, rest)) = postcard::take_from_bytes(unread) {
+        while let Ok((path, rest)) = driftline_codec::take(unread) {
             denials.add(path);
             unread = rest;
         }

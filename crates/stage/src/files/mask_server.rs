@@ -49,7 +49,7 @@ pub(super) fn serve(
             let call = Some(Thread(thread)).filter(is_users).and_then(await_call);
             let whole = call.as_ref().and_then(|it| complete(&path, Thread(thread), it));
             if let Some(new) = logged.add(whole.unwrap_or(path).into()) {
-                log.write_all(&postcard::to_stdvec(&new).expect("a path can be encoded")).ok();
+                log.write_all(&driftline_codec::encode(&new).expect("a path can be encoded")).ok();
             }
         }
     };

@@ -135,7 +135,7 @@ pub(crate) struct Refresh {
 
 impl Refresh {
     pub fn launch(arguments: &[u8], site: Rc<Site>) -> Result<Box<dyn Program>, String> {
-        let client = postcard::from_bytes(arguments).map_err(|it| it.to_string())?;
+        let client = driftline_codec::decode(arguments).map_err(|it| it.to_string())?;
         Ok(Box::new(Self { client, site, result: None }))
     }
 
@@ -192,7 +192,7 @@ impl Program for Refresh {
 
 fn encode(result: io::Result<()>) -> Bytes {
     let result = result.map_err(|error| error.to_string());
-    postcard::to_stdvec(&result).expect("a string can be encoded").into()
+    driftline_codec::encode(&result).expect("a string can be encoded").into()
 }
 
 #[cfg(test)]

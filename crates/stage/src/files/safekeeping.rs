@@ -58,7 +58,7 @@ impl KeepSwitch {
         self.0.read_to_end(&mut bytes)?;
         let [1, rest @ ..] = &bytes[..] else { return Ok(()) };
         let (warrant, files): (Warrant, Safekeeping) =
-            postcard::from_bytes(rest).map_err(io::Error::other)?;
+            driftline_codec::decode(rest).map_err(io::Error::other)?;
         files.in_memory.iter().for_each(|it| private_places::uncover(it));
         warrant.assume()?;
         files.remove_new_directory();
@@ -131,7 +131,7 @@ impl Warden {
     /// Must come before the program starts or arrives.
     pub(crate) fn arm_safekeeping(&self, is_arrival: bool) -> io::Result<()> {
         let (switch, needed) = (&self.cell.keep_switch, (&self.user.warrant, &self.safekeeping));
-        switch.0.write_all_at(&postcard::to_stdvec(&needed).map_err(io::Error::other)?, 1)?;
+        switch.0.write_all_at(&driftline_codec::encode(&needed).map_err(io::Error::other)?, 1)?;
         switch.set(!is_arrival);
         self.leash.send_now(&FromWarden::MayKeepFiles, &[switch.as_fd()])
     }

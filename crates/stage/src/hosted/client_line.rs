@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use driftline_codec::Version;
 use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
 use driftline_node::Reachability;
 use driftline_node::program::Context;
@@ -16,6 +17,8 @@ const REPORTS_MAX: usize = 256;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct ClientLine {
+    /// That of its plan, if the client is a command. That is not upgraded with the cluster, as a keeper is.
+    version: Option<Version>,
     hearing: Option<CallId>,
     orders: Sequence,
     /// The call that writes the first report.
@@ -27,6 +30,10 @@ pub(super) struct ClientLine {
 pub(super) struct HungUp;
 
 impl ClientLine {
+    pub fn speaking(version: Option<Version>) -> Self {
+        Self { version, ..Self::default() }
+    }
+
     pub fn tell(&mut self, report: Report) {
         // A storm of signals changes a program's wants faster than they are sent, and only the last counts.
         if let Report::Wants { number, .. } = report {
@@ -72,7 +79,7 @@ impl ClientLine {
         self.telling.take_if(|it| *it == call);
         let Some(result) = self.orders.decode(result) else { return Ok(None) };
         match result {
-            Ok(Reply::Data { chunks, .. }) => Ok(postcard::from_bytes(&chunks.concat()).ok()),
+            Ok(Reply::Data { chunks, .. }) => Ok(driftline_codec::decode(&chunks.concat()).ok()),
             Ok(Reply::Saved { .. }) => {
                 self.reports.pop_front();
                 Ok(None)
@@ -86,7 +93,9 @@ impl ClientLine {
         self.client.watch(cx, [SOCKET]);
         self.hearing.get_or_insert_with(|| cx.call(Request::Read { from: SOCKET, max: 1 }));
         if let (None, Some(report)) = (self.telling, self.reports.front()) {
-            let data = postcard::to_stdvec(report).expect("reports can be encoded").into();
+            let data = driftline_codec::encode_in(self.version, report)
+                .expect("reports can be encoded")
+                .into();
             let write = Request::Write { to: SOCKET, data, pass: Vec::new(), chained: false };
             self.telling = Some(cx.call(write));
         }

@@ -64,10 +64,10 @@ mod tests {
 
     #[test]
     fn a_workers_state_has_the_time_that_is_left_and_no_reading_of_a_clock() {
-        let state = postcard::to_stdvec(&Retirement::begin()).unwrap();
-        let (_variant, left): (u8, Duration) = postcard::from_bytes(&state).unwrap();
+        let state = driftline_codec::encode(&Retirement::begin()).unwrap();
+        let (_variant, left): (u8, Duration) = driftline_codec::decode(&state).unwrap();
         assert!(Duration::ZERO < left && left <= FINISHING_TIME, "{left:?}");
-        let mut moved: Retirement = postcard::from_bytes(&state).unwrap();
+        let mut moved: Retirement = driftline_codec::decode(&state).unwrap();
         assert!(matches!(moved.next_step(true, true), Step::Wait));
     }
 }

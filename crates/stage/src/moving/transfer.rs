@@ -63,13 +63,13 @@ impl Tunnel {
     }
 
     pub fn queue(&mut self, part: &Part) -> io::Result<()> {
-        let encoded = postcard::to_stdvec(part).map_err(io::Error::other)?;
+        let encoded = driftline_codec::encode(part).map_err(io::Error::other)?;
         self.queued.extend((encoded.len() as u32).to_le_bytes().into_iter().chain(encoded));
         Ok(())
     }
 
     pub fn queue_value(&mut self, value: &impl Serialize) -> io::Result<()> {
-        let encoded = postcard::to_stdvec(value).map_err(io::Error::other)?;
+        let encoded = driftline_codec::encode(value).map_err(io::Error::other)?;
         self.queue(&Part::Value(encoded.len() as u32)).map(|()| self.queued.extend(encoded))
     }
 
@@ -87,7 +87,7 @@ impl Tunnel {
         };
         let mut encoded = vec![0; count as usize];
         self.read(&mut encoded, wait)?;
-        postcard::from_bytes(&encoded).map_err(io::Error::other)
+        driftline_codec::decode(&encoded).map_err(io::Error::other)
     }
 
     /// Takes at least one of the bytes that a part announced.
@@ -139,7 +139,7 @@ impl Tunnel {
             let why = driftline_node::control::refusal_in(&encoded);
             return Err(io::Error::other(format!("its memory could not be fetched: {why}")));
         }
-        postcard::from_bytes(&encoded).map_err(io::Error::other)
+        driftline_codec::decode(&encoded).map_err(io::Error::other)
     }
 
     /// Takes the bytes that a part announced.

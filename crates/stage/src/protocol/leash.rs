@@ -349,7 +349,7 @@ pub(crate) struct Piped {
 
 impl Image {
     pub fn to_file(&self) -> io::Result<File> {
-        file_of(&postcard::to_stdvec(self).map_err(io::Error::other)?)
+        file_of(&driftline_codec::encode(self).map_err(io::Error::other)?)
     }
 }
 
@@ -482,7 +482,7 @@ impl Leash {
 
     /// Never waits. What does not fit is kept, in order, for `flush`.
     pub fn send(&self, message: &impl Serialize, files: &[BorrowedFd]) -> io::Result<()> {
-        let encoded = postcard::to_stdvec(message).map_err(io::Error::other)?;
+        let encoded = driftline_codec::encode(message).map_err(io::Error::other)?;
         if encoded.len() <= PACKET_BYTES_MAX {
             return self.send_packet(&encoded, files);
         }
@@ -556,7 +556,7 @@ impl Leash {
             }
             packet => packet,
         };
-        Ok(Some((postcard::from_bytes(encoded).map_err(io::Error::other)?, files)))
+        Ok(Some((driftline_codec::decode(encoded).map_err(io::Error::other)?, files)))
     }
 
     fn send_packet(&self, packet: &[u8], files: &[BorrowedFd]) -> io::Result<()> {

@@ -305,7 +305,7 @@ impl Warden {
         let [image, tunnel]: [OwnedFd; 2] = files.try_into().map_err(|_| Errno::MFILE)?;
         let mut encoded = Vec::new();
         File::from(image).read_to_end(&mut encoded)?;
-        let Image { tree, piped } = postcard::from_bytes(&encoded).map_err(io::Error::other)?;
+        let Image { tree, piped } = driftline_codec::decode(&encoded).map_err(io::Error::other)?;
         let streams = self.plumb(plan)?;
         self.plumbing.fill(&self.user.warrant.owner, &piped)?;
         let Some(tree) = tree else {

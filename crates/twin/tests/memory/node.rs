@@ -68,7 +68,7 @@ impl Node {
         if std::env::var_os("DRIFTLINE_TWIN_MOVES").is_some() {
             println!("{figures:?}");
         }
-        let rest = postcard::to_stdvec(&(self.registers, describe_pages()?)).unwrap();
+        let rest = driftline_codec::encode(&(self.registers, describe_pages()?)).unwrap();
         self.write_all(&[&rest.len().to_ne_bytes(), &rest[..]].concat())?;
         PROGRAM.send(libc::SIGKILL);
         Ok(waitpid(Pid::from_raw(PROGRAM.0), WaitOptions::empty()).map(drop)?)
@@ -82,7 +82,7 @@ impl Node {
         self.read_exact(&mut length)?;
         let mut rest = vec![0; usize::from_ne_bytes(length)];
         self.read_exact(&mut rest)?;
-        let (registers, expected): (_, Vec<Page>) = postcard::from_bytes(&rest).unwrap();
+        let (registers, expected): (_, Vec<Page>) = driftline_codec::decode(&rest).unwrap();
         assert_eq!(Vec::from_iter(twin.finish(self, Vec::new())?.into_keys()), [PROGRAM]);
         let found = describe_pages()?;
         let difference = found.iter().zip(&expected).find(|(found, expected)| found != expected);

@@ -14,6 +14,7 @@ use anyhow::{Result, bail, ensure};
 use clap::Args;
 
 use self::bug::Bug;
+pub use self::plot::mirror;
 use self::plot::{Plot, Sweep};
 
 #[derive(Args)]
@@ -44,7 +45,7 @@ struct Finding {
     sweep: Option<Sweep>,
 }
 
-fn workspace() -> PathBuf {
+pub fn workspace() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 

@@ -116,7 +116,7 @@ fn failed_seed(line: &str) -> Option<(u64, &str)> {
 }
 
 /// Makes `to` the same as `from`, touching only the files that differ.
-fn mirror(from: &Path, to: &Path) -> std::io::Result<()> {
+pub fn mirror(from: &Path, to: &Path) -> std::io::Result<()> {
     if !from.is_dir() {
         let content = fs::read(from)?;
         return if fs::read(to).is_ok_and(|old| old == content) {

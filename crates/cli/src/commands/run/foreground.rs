@@ -343,12 +343,12 @@ impl Parent {
 }
 
 fn send(mut socket: &UnixStream, message: &impl Serialize) -> io::Result<()> {
-    socket.write_all(&postcard::to_stdvec(message).expect("these messages can be encoded"))
+    socket.write_all(&driftline_codec::encode(message).expect("these messages can be encoded"))
 }
 
 /// None if the socket has ended, or does not block and is empty.
 fn receive<T: DeserializeOwned>(mut socket: &UnixStream) -> Option<T> {
     let mut packet = [0; 64];
     let size = socket.read(&mut packet).ok()?;
-    postcard::from_bytes(&packet[..size]).ok()
+    driftline_codec::decode(&packet[..size]).ok()
 }

@@ -129,5 +129,5 @@ fn read_range(file: &File, offset: u64, wanted: u32) -> Result<Vec<u8>> {
         count += more;
     }
     bytes.truncate(count);
-    Ok(postcard::to_stdvec(&FileRange { state, bytes: bytes.into() })?)
+    Ok(driftline_codec::encode(&FileRange { state, bytes: bytes.into() })?)
 }

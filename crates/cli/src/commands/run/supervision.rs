@@ -182,11 +182,11 @@ impl Supervision<'_> {
         if !remote_caches::are_in_sight() || self.crew.is_remote() && !self.is_recipe {
             return Ok(());
         }
-        let (node, pid) = (self.crew.local_node()?, postcard::to_stdvec(&std::process::id())?);
+        let (node, pid) = (self.crew.local_node()?, driftline_codec::encode(&std::process::id())?);
         let ((reader, writer), own) = (node.pipe()?, node.nodes()?[0]);
         node.launch(remote_caches::KIND, "dropping NFS's caches", &pid, vec![writer.into()], own)?;
         let answer = reader.receive(usize::MAX)?.context("NFS's caches were not dropped")?;
-        postcard::from_bytes::<Result<(), String>>(&answer.data)?.map_err(Error::msg)
+        driftline_codec::decode::<Result<(), String>>(&answer.data)?.map_err(Error::msg)
     }
 
     fn on_signal(&self, signal: i32, progress: &mut Progress) {

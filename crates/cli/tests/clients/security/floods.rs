@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 
-use driftline_core::PROTOCOL_VERSION;
+use driftline_codec::PROTOCOL_VERSION;
 use driftline_local::Kind;
 
 use super::*;
@@ -23,7 +23,7 @@ fn version() -> [u8; 4] {
 }
 
 fn request(number: u64, request: Request) -> Vec<u8> {
-    let body = postcard::to_stdvec(&(number, request)).unwrap();
+    let body = driftline_codec::encode(&(number, request)).unwrap();
     [&(body.len() as u32).to_le_bytes(), &body[..]].concat()
 }
 

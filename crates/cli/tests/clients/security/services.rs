@@ -254,7 +254,7 @@ fn a_made_up_worker_cannot_report_to_another_users_service() {
     let bob = BOB.node(&rig, 0);
     let his_own = bob.listen("service/who", Framing::Messages, 1).unwrap();
     let plan = Plan { input: Input::Listener, ..Plan::default() }.to_stored();
-    let spec = postcard::to_stdvec(&(plan, ("who", u64::MAX, 0_u64), 1_u64, false)).unwrap();
+    let spec = driftline_codec::encode(&(plan, ("who", u64::MAX, 0_u64), 1_u64, false)).unwrap();
     let ((line, leader), (errors, writer)) =
         (bob.socket_pair(Framing::Messages).unwrap(), bob.pipe().unwrap());
     let listener = bob.listen("any", Framing::Bytes, 1).unwrap();
@@ -340,12 +340,12 @@ fn made_up_messages_to_its_leader_do_not_grow_a_node() {
     let (desired, before) = (copies[0].desired, [0, 1, 2].map(|node| rig.peak_bytes(node)));
 
     let mib = "x".repeat(1 << 20);
-    let output = postcard::to_stdvec(&(4_u8, (1_u64, 1_u64), 0_u64, &mib)).unwrap();
+    let output = driftline_codec::encode(&(4_u8, (1_u64, 1_u64), 0_u64, &mib)).unwrap();
     let status = (7_u64, "n0", true, false, false, 0_u64);
-    let worker = postcard::to_stdvec(&(3_u8, desired.id, 1_u64, status, None::<()>)).unwrap();
+    let worker = driftline_codec::encode(&(3_u8, desired.id, 1_u64, status, None::<()>)).unwrap();
     let no_doors: [u8; 0] = [];
     let report = (0_u8, 1_u64, "n9", &mib, desired, [false; 5], &no_doors[..]);
-    let controller = postcard::to_stdvec(&report).unwrap();
+    let controller = driftline_codec::encode(&report).unwrap();
     let mut open = Vec::new();
     let mut say = |messages: &[&Vec<u8>]| {
         let mut leader = bob.connect_to("service/who", None).unwrap();

@@ -157,7 +157,7 @@ fn pelt(to: SocketAddr, [peer, node]: [NodeId; 2], rounds: Rounds) {
 /// Something wrong in each of the protocols, and all are sent to every place.
 fn payloads() -> Vec<Vec<u8>> {
     let control = |body: &[u8]| [&(body.len() as u32).to_le_bytes(), body].concat();
-    let request = |request: Request| control(&postcard::to_stdvec(&(0u64, request)).unwrap());
+    let request = |request: Request| control(&driftline_codec::encode(&(0u64, request)).unwrap());
     vec![
         b"GET / HTTP/1.1\r\n\r\n".to_vec(),
         Vec::new(),

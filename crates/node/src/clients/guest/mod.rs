@@ -79,7 +79,7 @@ impl Papers {
 
     /// Returns what follows them as well.
     fn read(saved: &Bytes) -> Result<(Self, Bytes), String> {
-        let (papers, state): (Self, _) = postcard::take_from_bytes(saved)
+        let (papers, state): (Self, _) = driftline_codec::take(saved)
             .map_err(|error| format!("its state is malformed: {error}"))?;
         if !papers.calls.is_sound() {
             return Err("its state is malformed: its calls do not add up".to_owned());
@@ -454,7 +454,7 @@ impl Program for Guest {
     fn approach(&mut self, _cx: &mut Context, _last_try: Option<&str>) -> Option<Vec<u8>> {
         let command = Some(self.papers.command.clone().filter(|_| self.greeted)?);
         let papers = Papers::new(command, self.papers.inherited, Calls::default());
-        postcard::to_stdvec(&Papers { state: Whereabouts::Unsaved, ..papers }).ok()
+        driftline_codec::encode(&Papers { state: Whereabouts::Unsaved, ..papers }).ok()
     }
 
     fn catch_up(&mut self, cx: &mut Context, saved: Bytes) -> Pace {
@@ -473,7 +473,7 @@ impl Program for Guest {
     }
 
     fn save(&self, into: &mut Vec<u8>) -> Result<(), String> {
-        postcard::to_io(&self.papers, &mut *into).map_err(|error| error.to_string())?;
+        driftline_codec::append(&self.papers, into).map_err(|error| error.to_string())?;
         if let State::Here(state) = &self.state {
             into.extend_from_slice(state);
         }
@@ -525,7 +525,7 @@ impl Drop for Guest {
 pub fn launch(command: Command, inherited: usize) -> Launch {
     let (title, calls) = (title(&command), Calls::inheriting(inherited));
     let papers = Papers::new(Some(command), inherited as u64, calls);
-    let arguments = postcard::to_stdvec(&papers).expect("papers can be encoded").into();
+    let arguments = driftline_codec::encode(&papers).expect("papers can be encoded").into();
     Launch { kind: CLIENT.to_owned(), command: title, arguments }
 }
 

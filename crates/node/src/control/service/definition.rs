@@ -127,7 +127,7 @@ impl Definition {
         self.desired.check()?;
         if self.spec.doors.len().max(self.spec.homes.len()).max(self.spec.heirs.len()) > DOORS_MAX {
             Err(format!("a service has at most {DOORS_MAX} doors"))
-        } else if !postcard::to_stdvec(&self.spec).is_ok_and(|it| it.len() <= SPEC_BYTES_MAX) {
+        } else if !driftline_codec::encode(&self.spec).is_ok_and(|it| it.len() <= SPEC_BYTES_MAX) {
             Err(format!("its arguments and environment are over {SPEC_BYTES_MAX} bytes"))
         } else if self.desired.is_removed {
             Err("it has been removed".to_owned())

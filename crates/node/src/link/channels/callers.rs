@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use driftline_arbiter::Ration;
-use driftline_core::{NodeId, PROTOCOL_VERSION};
+use driftline_codec::Version;
+use driftline_core::NodeId;
 use rustc_hash::FxHashMap;
 
 use super::header::{ChannelId, Header, Preface};
@@ -73,8 +74,8 @@ impl Callers {
     ) -> Result<(), Fault> {
         let (preface, _) = Preface::read(body).ok_or(Fault::Malformed("a short hello"))?;
         let is_known = peers.find(preface.from).is_some_and(|it| it.address == arrival.from);
-        if preface.version != u64::from(PROTOCOL_VERSION) {
-            Err(Fault::Version(preface.version as u32))
+        if let Err(mismatch) = Version::new(preface.version.try_into().unwrap_or(u32::MAX)) {
+            Err(Fault::Version(mismatch))
         } else if preface.to != me {
             Err(Fault::Restarted(preface.to))
         } else if is_known || self.strangers.allows_one() {

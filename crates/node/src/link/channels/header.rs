@@ -9,7 +9,8 @@
 //! | packet | The nonce. | One of the transport's packets, sealed. An empty one is a goodbye, and one of a zero byte says too that the daemon has ended. |
 
 use bytes::BufMut;
-use driftline_core::{NodeId, PROTOCOL_VERSION};
+use driftline_codec::Version;
+use driftline_core::NodeId;
 
 /// The kernel tells these datagrams from heartbeats by the top bit of their first byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +69,7 @@ impl Header {
 
 impl Preface {
     pub fn new(from: NodeId, to: NodeId) -> Self {
-        Self { version: PROTOCOL_VERSION.into(), from, to }
+        Self { version: Version::spoken().number().into(), from, to }
     }
 
     /// Also returns what follows it.

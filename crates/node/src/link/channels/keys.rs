@@ -249,7 +249,7 @@ fn prologue(channel: ChannelId, preface: Preface) -> Vec<u8> {
 }
 
 fn write(noise: &mut HandshakeState, payload: &impl Serialize) -> Result<Vec<u8>, Fault> {
-    let payload = postcard::to_stdvec(payload).expect("a handshake's payload can be encoded");
+    let payload = driftline_codec::encode(payload).expect("a handshake's payload can be encoded");
     write_bytes(noise, &payload)
 }
 
@@ -263,7 +263,8 @@ fn write_bytes(noise: &mut HandshakeState, payload: &[u8]) -> Result<Vec<u8>, Fa
 fn read<T: DeserializeOwned>(noise: &mut HandshakeState, message: &[u8]) -> Result<T, Fault> {
     let mut payload = vec![0; message.len()];
     let length = noise.read_message(message, &mut payload)?;
-    postcard::from_bytes(&payload[..length]).map_err(|_| Fault::Malformed("a malformed handshake"))
+    driftline_codec::decode(&payload[..length])
+        .map_err(|_| Fault::Malformed("a malformed handshake"))
 }
 
 /// Returns the peer's certificates, if they vouch for the static key that the handshake has used.

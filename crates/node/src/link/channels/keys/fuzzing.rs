@@ -68,7 +68,8 @@ fn seal(
     payload: &impl Serialize,
     changes: &[u8],
 ) -> Result<Vec<u8>, Fault> {
-    let mut payload = postcard::to_stdvec(payload).expect("a handshake's payload can be encoded");
+    let mut payload =
+        driftline_codec::encode(payload).expect("a handshake's payload can be encoded");
     for &[low, high, byte] in changes.as_chunks().0 {
         let place = usize::from(u16::from_le_bytes([low, high])) % payload.len();
         payload[place] = byte;

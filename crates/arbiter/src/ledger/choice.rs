@@ -1,0 +1,67 @@
+//! The choice of the version of the protocol that the cluster speaks.
+//!
+//! It rises only when an administrator asks, so that until then there is a way back. The register keeps it
+//! from one generation to the next. While that is closed, the nodes that register are all there is to go by.
+
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Roster, Store};
+use crate::protocol::{Offer, reads};
+use crate::register::{Key, Table};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Choice {
+    version: Option<u8>,
+    /// The register has been heard, so `version` is no longer a guess.
+    is_settled: bool,
+    members_newest: u8,
+}
+
+impl Choice {
+    pub fn version(&self) -> Option<u8> {
+        self.version
+    }
+
+    /// Fails with the cluster's version, if the node cannot read it.
+    pub fn admit(&mut self, offer: Offer, roster: &Roster, store: &Store) -> Result<(), u8> {
+        if !self.is_settled {
+            self.members_newest = offer.members_newest;
+            if self.version.is_none_or(|it| offer.preferred < it)
+                && roster.all_read(offer.preferred)
+            {
+                self.version = Some(offer.preferred);
+            }
+            self.recall(roster, store);
+        }
+        self.version.filter(|&it| !reads(offer.newest, it)).map_or(Ok(()), Err)
+    }
+
+    /// A missing node may be alive beyond a cut, with streams, and of either release.
+    pub fn raise(&mut self, version: u8, roster: &Roster) {
+        if self.is_settled && roster.is_everyone() && roster.all_read(version) {
+            self.version = self.version.max(Some(version));
+        }
+    }
+
+    /// Due after each batch.
+    pub fn remember(&mut self, roster: &Roster, store: &mut Store) {
+        self.recall(roster, store);
+        self.version.inspect(|&it| store.keep(key(), &[it]));
+    }
+
+    /// Members that cannot speak what is stored were all stopped, and given a distant release or an earlier one.
+    fn recall(&mut self, roster: &Roster, store: &Store) {
+        let is_due = self.version.is_some() && !self.is_settled;
+        let Some(contents) = store.contents().filter(|_| is_due) else { return };
+        let stored = contents.records.get(&key()).and_then(|it| it.value.first().copied());
+        let usable = stored.filter(|&it| reads(self.members_newest, it) && roster.all_read(it));
+        (self.version, self.is_settled) = (usable.or(self.version), true);
+    }
+}
+
+fn key() -> Key {
+    Key::new(Table::Cluster, "protocol")
+}

@@ -1,0 +1,187 @@
+//! Which nodes may be out together, and their drain.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use driftline_core::Duty;
+use driftline_node::control::{DrainReport, Request};
+
+use super::Upgrade;
+use super::daemons::Daemon;
+use super::journal::Journal;
+use crate::maintenance::{Stays, Subject};
+use crate::output::some_of;
+
+/// A write needs two nodes, so no batch leaves fewer open.
+const OPEN_MIN: usize = 2;
+const TOO_FEW: &str =
+    "a write needs two open nodes beside the one that restarts; start or uncordon another";
+/// The journal has a batch's names, and is one record of the register.
+const NAMES_BYTES_MAX: usize = driftline_node::register::VALUE_BYTES_MAX / 2;
+
+pub struct Waiting {
+    node: Daemon,
+    services: BTreeSet<String>,
+}
+
+impl Upgrade<'_> {
+    /// Changes nothing, so that what would stop the upgrade half way stops it now.
+    pub(super) fn queue(&self, mut nodes: Vec<Daemon>, journal: &Journal) -> Result<Vec<Waiting>> {
+        // Those that an interrupted upgrade was draining come first.
+        nodes.sort_by_key(|it| !it.duty.is_leaving());
+        let admit = |node: Daemon| {
+            let name = &node.name;
+            ensure!(
+                !node.duty.is_leaving() || journal.batch.contains(name),
+                "{name} is being drained, and a restart would open it; `--skip` or uncordon it"
+            );
+            let Subject { report, .. } = self.reach(name)?;
+            self.check_doors(name, &report)?;
+            Ok(Waiting { node, services: report.doors.into_iter().flatten().collect() })
+        };
+        let waiting: Vec<_> = nodes.into_iter().map(admit).collect::<Result<_>>()?;
+        let open = self.await_whole()?.nodes.iter().filter(|it| it.duty == Duty::Open).count();
+        let takes_an_open_node = waiting.iter().any(|it| it.node.duty == Duty::Open);
+        let comes_back = waiting.iter().filter(|it| it.node.duty.is_leaving()).count();
+        ensure!(!takes_an_open_node || open + comes_back > OPEN_MIN, TOO_FEW);
+        Ok(waiting)
+    }
+
+    /// Takes the next batch out of `waiting`, and returns its names once it is back.
+    pub(super) fn roll_batch(
+        &self,
+        waiting: &mut Vec<Waiting>,
+        at_once: usize,
+        journal: &mut Journal,
+    ) -> Result<String> {
+        let nodes = self.await_whole()?.nodes;
+        let open = nodes.iter().filter(|it| it.duty == Duty::Open).count();
+        let names = choose(waiting, at_once, open)?;
+        self.check_is_ours(journal)?;
+        journal.batch.retain(|name| waiting.iter().any(|it| it.node.name == *name));
+        journal.batch.extend(names.clone());
+        self.save(Some(journal))?;
+        let batch = Vec::from_iter(nodes.iter().filter(|it| names.contains(&it.name)));
+        // A node may have died and come back during the drain, which has then drained its new run.
+        let outcome = self.drain(&names).and_then(|()| self.await_whole()).and_then(|now| {
+            self.drain(&names)?;
+            self.check_is_ours(journal)?;
+            let batch = Vec::from_iter(now.nodes.iter().filter(|it| names.contains(&it.name)));
+            self.restart(&batch, self.args.restart_node.as_deref())
+        });
+        if outcome.is_err() && self.check_is_ours(journal).is_ok() {
+            // A node that was not restarted is to take work again. One that cannot be asked is down.
+            for node in batch {
+                let request = match node.duty {
+                    Duty::Open => Request::Uncordon,
+                    _ => Request::CordonForDrain,
+                };
+                self.reach(&node.name).and_then(|mut it| it.ask(request)).ok();
+            }
+        }
+        outcome.map(|()| some_of(&Vec::from_iter(names.iter().map(String::as_str))))
+    }
+
+    /// Until all of them are ready for SIGTERM at once.
+    fn drain(&self, names: &[String]) -> Result<()> {
+        let attempt = || {
+            let mut subjects = Subject::reach_all(self.dir, names.to_vec())?;
+            // First for all of them, or each would send processes to the others.
+            for subject in subjects.iter_mut().filter(|it| it.report.duty == Duty::Open) {
+                subject.ask(Request::CordonForDrain)?;
+            }
+            let mut waits = Vec::new();
+            for subject in &mut subjects {
+                if !subject.report.duty.is_leaving() {
+                    subject.ask(Request::Drain { close_doors: false })?;
+                }
+                self.check_doors(&subject.name, &subject.report)?;
+                if !subject.report.may_restart() {
+                    let stays = subject.report.stragglers.iter().filter(|it| !it.is_at_a_door());
+                    waits.push(subject.progress());
+                    waits.extend(stays.map(|it| format!("  stays: {}", Stays(it))));
+                    waits.extend(subject.missed_nodes());
+                }
+            }
+            ensure!(
+                waits.is_empty(),
+                waits.join(
+                    "
+"
+                )
+            );
+            Ok(())
+        };
+        let timeout = humantime::format_duration(self.args.timeout);
+        self.retry(attempt)
+            .with_context(|| format!("a drain did not end within {timeout}, and was called off"))
+    }
+
+    fn reach(&self, name: &str) -> Result<Subject> {
+        Ok(Subject::reach_all(self.dir, vec![name.to_owned()])?.remove(0))
+    }
+
+    fn check_doors(&self, name: &str, report: &DrainReport) -> Result<()> {
+        ensure!(
+            report.doors.iter().all(Option::is_some) || self.args.close_doors,
+            "{name} has a door that is no service's, and a restart closes that; allow it with \
+             --close-doors, or `--skip {name}`"
+        );
+        Ok(())
+    }
+}
+
+/// No two of them have doors of one service. One more node than a write needs stays open, if there is one.
+fn choose(waiting: &mut Vec<Waiting>, at_once: usize, mut open: usize) -> Result<Vec<String>> {
+    let (mut names, mut services) = (Vec::new(), BTreeSet::new());
+    waiting.retain(|it| {
+        let left_open = open.saturating_sub((it.node.duty == Duty::Open).into());
+        let fits = names.len() < at_once
+            && names.iter().map(|it: &String| it.len() + 3).sum::<usize>() < NAMES_BYTES_MAX
+            && left_open >= OPEN_MIN + usize::from(!names.is_empty())
+            && services.is_disjoint(&it.services);
+        if fits {
+            open = left_open;
+            names.push(it.node.name.clone());
+            services.extend(it.services.clone());
+        }
+        !fits
+    });
+    ensure!(!names.is_empty(), TOO_FEW);
+    Ok(names)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each node has the door of a service, or of none.
+    fn batches(doors: &[&str], at_once: usize) -> Result<Vec<String>> {
+        let waiting = |(number, service): (usize, &&str)| Waiting {
+            node: Daemon {
+                name: number.to_string(),
+                arguments: Default::default(),
+                started: std::time::UNIX_EPOCH,
+                run: String::new(),
+                release: Default::default(),
+                duty: Duty::Open,
+            },
+            services: service.split_whitespace().map(String::from).collect(),
+        };
+        let (mut waiting, mut all) =
+            (Vec::from_iter(doors.iter().enumerate().map(waiting)), vec![]);
+        while !waiting.is_empty() {
+            all.push(choose(&mut waiting, at_once, doors.len())?.concat());
+        }
+        Ok(all)
+    }
+
+    #[test]
+    fn a_batch_leaves_enough_nodes_open_and_each_service_its_other_doors() {
+        assert_eq!(batches(&[""; 7], 3).unwrap(), ["012", "345", "6"]);
+        assert_eq!(batches(&[""; 5], 5).unwrap(), ["01", "23", "4"]);
+        assert_eq!(batches(&[""; 3], 5).unwrap(), ["0", "1", "2"]);
+        assert!(batches(&[""; 2], 1).is_err());
+        assert_eq!(batches(&["a", "a b", "b", "", "", ""], 3).unwrap(), ["023", "145"]);
+    }
+}
