@@ -128,6 +128,8 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Doors](doors.md)
 - [A worker borrows its connections](lending-connections.md)
 - [Restarting a daemon without resetting its TCP connections](restarting-doors.md)
+- [Upgrades without a stop](upgrades.md)
+- [Packages, checking a machine, and the commit in `--version`](packages.md)
 - [Trying to break sockets and services](trying-to-break-sockets-and-services.md)
 
 ## The libraries

@@ -9,22 +9,32 @@ import shutil
 import sys
 import tempfile
 
-from . import planted, record, rules, stranger
+from . import planted, record, rules, stranger, upgrade
 from .cells import CELL
 from .machines import Machines
 from .model import DEADLINE, PROMPTLY, Round
-from .rounds import PLOTS, play
+from .rounds import PLOTS as _PLOTS
+from .rounds import play
 from .rules.failures import error_delays
 
+PLOTS = _PLOTS | upgrade.PLOTS
 _SHOWN_MAX = 12
 
 
 def main():
     parser = argparse.ArgumentParser(prog="scripts/audit", description="Audit a real cluster under faults.")
     parser.add_argument("--binary", required=True, help="the driftline to audit")
+    parser.add_argument("--next-binary", help="a driftline of the next protocol, for the plots that upgrade")
+    parser.add_argument(
+        "--casts",
+        nargs="+",
+        choices=upgrade.CASTS,
+        default=list(upgrade.CASTS),
+        help="those that share the cluster in such a plot; all three need ten cores",
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument(
-        "--plots", nargs="+", choices=PLOTS, default=list(PLOTS), metavar="PLOT", help=", ".join(PLOTS)
+        "--plots", nargs="+", choices=PLOTS, default=list(_PLOTS), metavar="PLOT", help=", ".join(PLOTS)
     )
     parser.add_argument(
         "--user",
@@ -67,6 +77,11 @@ def _play_all(options, directory):
         random.Random(options.seed),
     )
     for number, plot in enumerate(dice.sample(options.plots, len(options.plots))):
+        if plot in upgrade.PLOTS:
+            to = os.path.abspath(options.next_binary or options.binary)
+            casts = sorted(set(options.casts))
+            yield from upgrade.play(machines, f"{directory}/{number:02}-{plot}", plot, dice.getrandbits(64), to, casts)
+            continue
         play(machines, f"{directory}/{number:02}-{plot}", plot, dice.getrandbits(64))
         yield f"{directory}/{number:02}-{plot}"
 

@@ -24,7 +24,8 @@ _DRAIN_MAX = 15
 _LOAD_PERIOD = 0.25
 
 
-def play(machines, directory, plot, seed):
+def play(machines, directory, plot, seed, instead=None, actors=Cast):
+    """`instead` befalls the cast of `plot` in its place."""
     os.makedirs(directory)
     record, dice = Record(directory), random.Random(seed)
     machines.set_flags(overload.FLAGS.get(plot, []))
@@ -35,19 +36,19 @@ def play(machines, directory, plot, seed):
     threading.Thread(target=_watch_load, args=(machines, record), daemon=True).start()
     if plot in sockets.PLOTS | jobs.PLOTS:
         if plot in jobs.PLOTS:
-            jobs.play(machines, record, dice, plot, ids)
+            jobs.play(machines, record, dice, instead or PLOTS[plot], ids)
         else:
-            sockets.play(machines, record, dice, plot)
+            sockets.play(machines, record, dice, instead or PLOTS[plot])
         _close_record(machines, record, logs, bool(machines.await_roster(0)))
         machines.start()
         return
-    cast = Cast(machines, record, dice, os.path.basename(directory), plot in overload.FLOODS)
+    cast = actors(machines, record, dice, os.path.basename(directory), plot in overload.FLOODS)
     mover = Mover(machines, record, random.Random(dice.random()), cast, ids)
     mover.start()
     threading.Thread(target=_look, args=(machines, record), daemon=True).start()
     time.sleep(_WARM_UP)
 
-    PLOTS[plot](faults.Nemesis(machines, record, random.Random(dice.random()), mover, cast))
+    (instead or PLOTS[plot])(faults.Nemesis(machines, record, random.Random(dice.random()), mover, cast))
     healed = now()
     time.sleep(2)
     record.add("stop")

@@ -116,5 +116,6 @@ def _steps_of_lanes(workspace: Workspace, built: dict[Suite, Step]) -> dict[str,
     binary = {"DRIFTLINE": str(workspace.target / "debug/driftline")}
     plots = ["mid-move-crash", "partition", "drain-bystander"]
     steps["audit"].append(Step("audit", ["scripts/audit", "--plots", *plots], binary))
+    steps["daemons"].append(Step("upgrade", ["scripts/test-upgrade"], binary))
     steps["rehearsal"].append(Step("rehearsal", ["deploy/rehearsal/rehearse"], binary))
     return steps

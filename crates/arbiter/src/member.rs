@@ -44,6 +44,7 @@ use crate::wire::member::{Founding, Request, Status};
 use crate::{CERTIFICATE_NAME, Error, session};
 use disk::Disk;
 use etcd::Installation;
+pub use etcd::check_is_suitable as check_etcd;
 use peers::Peers;
 use supervisor::Supervisor;
 use tenure::Tenure;

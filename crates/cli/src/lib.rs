@@ -29,14 +29,16 @@ mod web;
 
 use std::ffi::OsString;
 use std::process::ExitCode;
+use std::sync::OnceLock;
 
 use clap::{CommandFactory, Parser};
+use driftline_codec::Release;
 
 pub use self::lab::Lab;
 
 /// Moves processes between machines while their pipes, sockets and connections keep working.
 #[derive(Parser)]
-#[command(name = "driftline", version, max_term_width = 100)]
+#[command(name = "driftline", version = VERSION.get().map(String::as_str), max_term_width = 100)]
 #[command(after_help = "Examples:
   driftline demo                     Watch pipelines keep flowing while their stages move
   driftline up --nodes 8 --detach    Start a cluster on this machine
@@ -65,7 +67,12 @@ fn parse(arguments: &[OsString]) -> Cli {
     }
 }
 
-pub fn main(lab: Lab) -> ExitCode {
+/// Only a binary's own crate knows the commit.
+static VERSION: OnceLock<String> = OnceLock::new();
+
+pub fn main(commit: Option<&'static str>, lab: Lab) -> ExitCode {
+    let (Release { name, protocol }, commit) = (Release::ours(), commit.unwrap_or("unknown"));
+    VERSION.get_or_init(|| format!("{name} (commit {commit}, protocol {protocol})"));
     let Cli { cluster, supervisor, command } = match settings::arguments() {
         Ok(arguments) => parse(&arguments),
         Err(error) => {

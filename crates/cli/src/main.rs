@@ -1,3 +1,3 @@
 fn main() -> std::process::ExitCode {
-    driftline::main(driftline::Lab::BESIDE)
+    driftline::main(driftline_commit::commit!(), driftline::Lab::BESIDE)
 }

@@ -18,6 +18,8 @@ use crate::Cli;
 const SECTIONS: [&str; 2] = ["node", "arbiter"];
 /// The flag that names the file.
 const CONFIG: &str = "config";
+/// A file may name this before its sections. One that names none has format 1.
+const FORMAT: i64 = 1;
 
 /// Lets a command take its flags from a file.
 #[derive(clap::Args)]
@@ -100,7 +102,15 @@ impl File {
             });
             Ok(Section { settings: settings.collect::<Result<_>>()?, command })
         };
-        let sections = text.parse::<Table>()?.into_iter().map(section);
+        let mut table = text.parse::<Table>()?;
+        match table.remove("format") {
+            None | Some(Value::Integer(1..=FORMAT)) => {}
+            Some(format) => bail!(
+                "it has format {format}, and this release reads only format {FORMAT}; run the release \
+                 for which it was written"
+            ),
+        }
+        let sections = table.into_iter().map(section);
         Ok(Self { sections: sections.collect::<Result<_>>()? })
     }
 }

@@ -5,7 +5,10 @@ use std::str::FromStr;
 
 use crate::{Error, Revoked};
 
+const FORMAT: u32 = 1;
+
 /// Oldest first. As text, each is a line: its serial number, its name, and `valid` or `revoked`.
+/// A last line names the format, though not in what release 0.1.0 wrote.
 #[derive(Default)]
 pub(crate) struct Register(Vec<Issued>);
 
@@ -69,7 +72,8 @@ impl fmt::Display for Register {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|Issued { serial, name, revoked }| {
             writeln!(f, "{serial:032x} {name} {}", if *revoked { "revoked" } else { "valid" })
-        })
+        })?;
+        writeln!(f, "format {FORMAT}")
     }
 }
 
@@ -85,9 +89,13 @@ impl FromStr for Register {
             }),
             _ => None,
         };
+        let format_in = |line: &str| line.trim().strip_prefix("format ")?.parse::<u32>().ok();
+        if let Some(format) = text.lines().filter_map(format_in).find(|&it| it > FORMAT) {
+            return Err(Error::LaterRegister(format));
+        }
         let lines = text
             .lines()
-            .filter(|line| !line.trim().is_empty())
+            .filter(|line| !line.trim().is_empty() && format_in(line).is_none())
             .map(|line| parse(line).ok_or_else(|| Error::Register(line.into())));
         lines.collect::<Result<_, _>>().map(Self)
     }

@@ -17,6 +17,22 @@ use tracing::error;
 use super::caller::Caller;
 use super::{Desired, Key, Purge, Spec};
 
+/// Fields go by name, so one that has a default needs no new format.
+const FORMAT: u32 = 1;
+
+/// All that every format has in common. Earlier releases left it out.
+#[derive(Deserialize)]
+struct Heading {
+    format: Option<u32>,
+}
+
+#[derive(Serialize)]
+struct Headed<'a> {
+    format: u32,
+    #[serde(flatten)]
+    record: &'a Record,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Record {
     pub key: Key,
@@ -110,8 +126,7 @@ impl Store {
         let paths = paths.into_iter().flatten().flatten();
         let paths = paths.map(|entry| entry.path());
         let read = |path: PathBuf| {
-            let record = fs::read(&path)
-                .and_then(|bytes| rmp_serde::from_slice(&bytes).map_err(io::Error::other));
+            let record = fs::read(&path).and_then(|bytes| decode(&bytes));
             record.inspect_err(|error| error!("cannot read {}: {error}", path.display())).ok()
         };
         paths
@@ -144,6 +159,19 @@ impl Store {
     }
 }
 
+fn encode(record: &Record) -> io::Result<Vec<u8>> {
+    rmp_serde::to_vec_named(&Headed { format: FORMAT, record }).map_err(io::Error::other)
+}
+
+fn decode(bytes: &[u8]) -> io::Result<Record> {
+    match rmp_serde::from_slice(bytes).map_err(io::Error::other)? {
+        Heading { format: Some(format) } if format > FORMAT => Err(io::Error::other(format!(
+            "it has format {format}, and this release reads only format {FORMAT}; run the release that wrote it"
+        ))),
+        _ => rmp_serde::from_slice(bytes).map_err(io::Error::other),
+    }
+}
+
 /// A file there says as which user a program is to run, so whoever could make one could be anyone.
 fn check_private(directory: &Path) -> io::Result<()> {
     let found = directory.symlink_metadata()?;
@@ -171,7 +199,7 @@ fn write(directory: &Path, (key, record): &Change) -> io::Result<()> {
             let fresh = path.with_extension("new");
             let mut file =
                 File::options().write(true).create(true).truncate(true).mode(0o600).open(&fresh)?;
-            file.write_all(&rmp_serde::to_vec_named(record).map_err(io::Error::other)?)?;
+            file.write_all(&encode(record)?)?;
             file.sync_all()?;
             fs::rename(fresh, path)?;
         }
@@ -179,4 +207,19 @@ fn write(directory: &Path, (key, record): &Change) -> io::Result<()> {
         None => {}
     }
     File::open(directory)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_opens_with_its_format_or_without_and_a_later_one_is_refused() {
+        let desired = Desired { id: 1, is_removed: true, version: 2, workers: 3 };
+        let record = Record::new(Key { owner: 0, name: "web".into() }, desired, None);
+        assert_eq!(decode(&encode(&record).unwrap()).unwrap(), record);
+        assert_eq!(decode(&rmp_serde::to_vec_named(&record).unwrap()).unwrap(), record);
+        let later = rmp_serde::to_vec_named(&Headed { format: 2, record: &record }).unwrap();
+        assert!(decode(&later).unwrap_err().to_string().contains("it has format 2"));
+    }
 }

@@ -20,6 +20,8 @@ use std::rc::Rc;
 
 use driftline_node::program::Programs;
 use driftline_service::WORKER_KIND;
+pub use driftline_twin::{check_call_tracing, check_page_tracking};
+pub use files::fanotify::check_write_watch;
 pub use files::paths::Paths;
 pub use files::remote_caches;
 use hosted::Stage;

@@ -114,3 +114,14 @@ pub trait Site: Read + Write {
         Err(io::ErrorKind::PermissionDenied.into())
     }
 }
+
+/// Fails if pages cannot be copied while their program runs.
+pub fn check_page_tracking() -> io::Result<()> {
+    let lack = || io::Error::other("userfaultfd cannot note which pages a program writes");
+    memory::Tracker::is_available().then_some(()).ok_or_else(lack)
+}
+
+/// Fails if a program's other state must be read anew in its last stop.
+pub fn check_call_tracing() -> io::Result<()> {
+    witness::Witness::new().map(drop)
+}

@@ -20,11 +20,11 @@ _BORROWED = """brief partition cut quick-restart borderline zone arbiter arbiter
     storm wrong-mtu without-arbiter rolling-restart drain-several drain-then-crash""".split()  # noqa: SIM905
 
 
-def play(machines: Machines, record: Record, dice: random.Random, plot: str, ids: dict[str, int]) -> None:
+def play(machines: Machines, record: Record, dice: random.Random, plot: Plot, ids: dict[str, int]) -> None:
     mover = Mover(machines, record, random.Random(dice.random()), ids)
     cast = Cast(machines, record, random.Random(dice.random()))
     time.sleep(_WARM_UP)
-    PLOTS[plot](Nemesis(machines, record, random.Random(dice.random()), mover, cast))
+    plot(Nemesis(machines, record, random.Random(dice.random()), mover, cast))
     time.sleep(DEADLINE + 1)
     record.add("stop")
     cast.finish()

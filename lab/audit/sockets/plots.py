@@ -24,12 +24,12 @@ _BORROWED = """crash out brief partition cut quick-restart borderline zone arbit
     rolling-restart drain-several""".split()  # noqa: SIM905
 
 
-def play(machines: Machines, record: Record, dice: random.Random, plot: str) -> None:
+def play(machines: Machines, record: Record, dice: random.Random, plot: Plot) -> None:
     sightings = Sightings(machines, record)
     sightings.start()
     cast = Cast(machines, record, dice)
     time.sleep(_WARM_UP)
-    PLOTS[plot](Nemesis(machines, record, random.Random(dice.random()), sightings, cast))
+    plot(Nemesis(machines, record, random.Random(dice.random()), sightings, cast))
     healed = now()
     # The last connections begin when service is due to be back.
     time.sleep(DEADLINE + 1.5)

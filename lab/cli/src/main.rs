@@ -42,13 +42,16 @@ fn main() -> ExitCode {
     if std::env::args_os().nth(1).is_some_and(|it| it == REAL_PROCESS_ARGUMENT) {
         return driftline::exit_code(driftline_bench::run_real_process().map_err(Into::into));
     }
-    driftline::main(Lab {
-        run,
-        register: |programs, dir| {
-            text::use_huge_pages();
-            driftline_bench::register(programs, dir)
+    driftline::main(
+        driftline_commit::commit!(),
+        Lab {
+            run,
+            register: |programs, dir| {
+                text::use_huge_pages();
+                driftline_bench::register(programs, dir)
+            },
         },
-    })
+    )
 }
 
 fn run() -> Result<()> {

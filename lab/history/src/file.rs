@@ -25,6 +25,8 @@ pub enum FileError {
     Io { path: PathBuf, source: io::Error },
     #[error("{} is not a history of this version; `driftline bench --history FILE` makes one", .0.display())]
     NotHistory(PathBuf),
+    #[error("{} is a history of a later format than this release reads; run the release that wrote it", .0.display())]
+    LaterFormat(PathBuf),
     #[error("{} is damaged or cut short at byte {offset}; copy or record it again", path.display())]
     Damaged { path: PathBuf, offset: usize },
     #[error("the disk filled up while {} was recorded, so the run cannot be judged; make room, or set TMPDIR to a larger disk", .0.display())]
@@ -162,7 +164,10 @@ impl<'a> Decoder<'a> {
             return Err(FileError::Abandoned(path.to_owned()));
         }
         let rest = bytes.strip_prefix(MAGIC).or(bytes.is_empty().then_some(bytes));
-        let rest = rest.ok_or_else(|| FileError::NotHistory(path.to_owned()))?;
+        let rest = rest.ok_or_else(|| match bytes.strip_prefix(&MAGIC[..MAGIC.len() - 2]) {
+            Some([b'2'..=b'9', ..]) => FileError::LaterFormat(path.to_owned()),
+            _ => FileError::NotHistory(path.to_owned()),
+        })?;
         Ok(Self { path, len: bytes.len(), rest, last: 0 })
     }
 

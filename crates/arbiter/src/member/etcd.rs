@@ -71,7 +71,7 @@ pub struct Home {
 pub struct Etcd(Child);
 
 /// etcd parses all its flags before it prints its version, so one that would refuse ours shows it here.
-fn check_is_suitable(program: &Path) -> io::Result<()> {
+pub fn check_is_suitable(program: &Path) -> io::Result<()> {
     let version = |flags: &[&str]| {
         let output = command(program).args(flags).arg("--version").output()?;
         let text = String::from_utf8_lossy(&output.stdout);

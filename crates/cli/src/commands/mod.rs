@@ -8,6 +8,7 @@ mod config;
 mod cordon;
 mod declare_dead;
 mod demo;
+mod doctor;
 mod door;
 mod down;
 mod drain;
@@ -85,6 +86,7 @@ pub enum Command {
     Arbiter(arbiter::Args),
     Certs(certs::Args),
     Config(config::Args),
+    Doctor(doctor::Args),
     Completions(manual::Completions),
     Manual(manual::Pages),
     /// What a node starts to become a user's program
@@ -147,6 +149,7 @@ impl Command {
             Self::Arbiter(args) => args.run(),
             Self::Certs(args) => args.run(),
             Self::Config(args) => args.run(),
+            Self::Doctor(args) => args.run(),
             Self::Completions(args) => args.run(),
             Self::Manual(args) => args.run(),
             Self::SocketHolder => Ok(driftline_service::door::hold()?),

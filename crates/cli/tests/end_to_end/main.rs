@@ -10,3 +10,4 @@ mod routines;
 mod sandbox;
 mod seeing;
 mod serving;
+mod upgrading;

@@ -12,6 +12,7 @@ mod closings;
 mod confinement;
 mod demand;
 mod descriptors;
+mod doctor;
 mod drains;
 mod evictions;
 mod fifos;

@@ -106,6 +106,11 @@ pub(crate) fn mark(group: &OwnedFd, path: &Path, flags: u32, events: u64) -> io:
     }
 }
 
+/// Fails if a node could not watch which files its stages write.
+pub fn check_write_watch() -> io::Result<()> {
+    open_group(libc::FAN_UNLIMITED_QUEUE).map(drop)
+}
+
 pub(crate) fn open_group(flags: u32) -> io::Result<OwnedFd> {
     let flags = libc::FAN_CLOEXEC | libc::FAN_NONBLOCK | flags;
     // SAFETY: the call takes two numbers, and returns a new descriptor.

@@ -25,7 +25,9 @@ use crate::supervisor::user::User;
 const VARIABLE: &str = "DRIFTLINE_CRIU";
 /// Has a dump leave out every seccomp filter. A program that has another than the node's does not move.
 pub(crate) const OWN_FILTER: &str = "DRIFTLINE_OWN_FILTER";
-const PLACES: [&str; 3] = ["/usr/local/sbin/criu", "/usr/sbin/criu", "/usr/bin/criu"];
+/// The first is that of Driftline's Debian package.
+const PLACES: [&str; 4] =
+    ["/usr/lib/driftline/criu", "/usr/local/sbin/criu", "/usr/sbin/criu", "/usr/bin/criu"];
 /// Where CRIU keeps what it has found out about the kernel, which takes longer than a whole move.
 const FINDINGS: &str = "criu.kdat";
 const FINDINGS_BYTES_MAX: u64 = 64 << 10;
@@ -53,7 +55,7 @@ impl Criu {
     pub fn find() -> io::Result<PathBuf> {
         let places = places();
         places.iter().find(|path| path.exists()).cloned().ok_or_else(|| {
-            let place = places[0].display();
+            let place = Vec::from_iter(places.iter().map(|it| it.to_string_lossy())).join(" or ");
             io::Error::other(format!(
                 "there is no CRIU at {place}; scripts/install-criu builds one"
             ))

@@ -21,6 +21,8 @@ pub(crate) use slot::{Slot, instance_name};
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Workload {
+    /// A file that names none has format 1.
+    pub format: Option<u32>,
     pub nodes: u32,
     #[serde(default = "warmup_s_default")]
     pub warmup_s: f64,
@@ -65,6 +67,8 @@ pub enum WorkloadError {
     Invalid { table: String, problem: String },
     #[error("cannot multiply a rate by {0}; give a number from 0 up")]
     Multiplier(f64),
+    #[error("the workload has format {0}, and this release reads only format 1")]
+    LaterFormat(i64),
 }
 
 impl Workload {
@@ -136,6 +140,10 @@ impl FromStr for Workload {
     type Err = WorkloadError;
 
     fn from_str(text: &str) -> Result<Self, WorkloadError> {
+        let format = text.parse::<toml::Table>().ok().and_then(|it| it.get("format")?.as_integer());
+        if let Some(format) = format.filter(|&it| it != 1) {
+            return Err(WorkloadError::LaterFormat(format));
+        }
         let workload = toml::from_str(text).map_err(|e| WorkloadError::Malformed(Box::new(e)))?;
         validate::workload(&workload)?;
         Ok(workload)

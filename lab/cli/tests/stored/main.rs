@@ -72,3 +72,36 @@ fn a_history_has_the_same_events_and_the_same_verdict() {
     let report = sandbox.json("check run.history");
     assert_eq!([&report["writes"], &report["moves"], &report["violations"]], [170, 24, 0]);
 }
+
+#[test]
+fn a_later_format_is_refused_by_name_and_left_as_it_is() {
+    let sandbox = stored();
+    sandbox.ok("certs --out pki delta");
+    let configuration = read(&sandbox, "driftline.toml");
+    sandbox.write("driftline.toml", &format!("format = 1\n{configuration}"));
+    sandbox.ok("config check driftline.toml");
+    let register = read(&sandbox, "pki/ca.register");
+    for (file, later, command, words) in [
+        (
+            "pki/ca.register",
+            register.replace("format 1", "format 2"),
+            "certs --out pki eta",
+            "has format 2",
+        ),
+        (
+            "driftline.toml",
+            "format = 2\n[new]".into(),
+            "config check driftline.toml",
+            "has format 2",
+        ),
+        ("workload.toml", "format = 2\n[new]".into(), "bench workload.toml", "has format 2"),
+        ("run.history", "driftline history 2\n".into(), "check run.history", "later format"),
+    ] {
+        sandbox.write(file, &later);
+        let refusal = sandbox.run(command);
+        let is_refused =
+            !refusal.status.success() && sandbox::text(&refusal.stderr).contains(words);
+        assert!(is_refused, "{refusal:?}");
+        assert_eq!(read(&sandbox, file), later);
+    }
+}

@@ -54,7 +54,7 @@ pub struct Moved {
     way: Option<&'static str>,
     /// Why it needed CRIU.
     #[serde(skip_serializing_if = "Option::is_none")]
-    fallback: Option<String>,
+    pub fallback: Option<String>,
 }
 
 impl Args {

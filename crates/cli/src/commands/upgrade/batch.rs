@@ -76,7 +76,8 @@ impl Upgrade<'_> {
                     Duty::Open => Request::Uncordon,
                     _ => Request::CordonForDrain,
                 };
-                self.reach(&node.name).and_then(|mut it| it.ask(request)).ok();
+                let subject = self.reach(&node.name).ok().filter(|it| it.report.duty.is_leaving());
+                subject.map(|mut it| it.ask(request));
             }
         }
         outcome.map(|()| some_of(&Vec::from_iter(names.iter().map(String::as_str))))

@@ -24,20 +24,21 @@ impl Upgrade<'_> {
         let timeout = humantime::format_duration(self.args.timeout);
         // The outer error is a reason to wait, and the inner one is final.
         let outcome = self.retry(|| {
-            let mut has_ended = true;
-            for (daemon, line) in daemons.iter().zip(&mut lines) {
+            let (mut has_ended, mut failure) = (true, None);
+            for (Daemon { name, .. }, line) in daemons.iter().zip(&mut lines) {
                 match line.as_mut().map(Child::try_wait).transpose()? {
                     // It is refused for as long as the node runs.
-                    None => _ = self.dir.ask_for_node(Some(&daemon.name)),
+                    None => _ = self.dir.ask_for_node(Some(name)),
                     Some(None) => has_ended = false,
                     Some(Some(status)) if status.success() => {}
                     Some(Some(status)) => {
-                        return Ok(Err(format!(
-                            "the line that restarts {} failed ({status})",
-                            daemon.name
-                        )));
+                        failure = Some(format!("the line that restarts {name} failed ({status})"));
                     }
                 }
+            }
+            ensure!(has_ended, "the line that restarts it has not ended");
+            if let Some(failure) = failure {
+                return Ok(Err(failure));
             }
             let now = self.look()?;
             for old in daemons {
@@ -53,7 +54,6 @@ impl Upgrade<'_> {
                     )));
                 }
             }
-            ensure!(has_ended, "the line that restarts it has not ended");
             Ok(Ok(()))
         });
         outcome

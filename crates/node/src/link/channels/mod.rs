@@ -34,6 +34,7 @@ pub(super) use self::keys::Call;
 pub use self::keys::fuzzing::handshake;
 use self::keys::{Keyring, Keys, SEAL_BYTES};
 pub(crate) use self::port::Port;
+pub use self::port::check_socket_buffers;
 use self::port::{Arrival, Intake};
 use super::fault::Fault;
 use super::handshake::Introduction;

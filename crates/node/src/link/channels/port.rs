@@ -102,14 +102,7 @@ impl Port {
     /// Sizes the socket for so many members, as far as the kernel allows, and returns how many bytes of
     /// datagrams can wait in it. The kernel keeps as much for their overhead.
     pub(super) fn make_room(&self, members: usize) -> io::Result<usize> {
-        let socket = SockRef::from(&self.socket);
-        let wanted =
-            (members * MEMBER_BUFFER_BYTES).clamp(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_BYTES_MAX);
-        let setting = std::fs::read_to_string("/proc/sys/net/ipv4/udp_mem").unwrap_or_default();
-        let wanted = wanted.min(share_of_udp_memory(&setting).unwrap_or(usize::MAX));
-        socket.set_recv_buffer_size(wanted)?;
-        sockopt::set_socket_recv_buffer_size_force(&self.socket, wanted).ok();
-        Ok(socket.recv_buffer_size()? / 2)
+        set_receive_buffer(&SockRef::from(&self.socket), receive_buffer_bytes(members))
     }
 
     /// The largest datagram that the kernel believes the route to carry.
@@ -239,6 +232,35 @@ impl Intake {
 fn share_of_udp_memory(setting: &str) -> Option<usize> {
     let pages: usize = setting.split_whitespace().next()?.parse().ok()?;
     Some((pages / 4).saturating_mul(rustix::param::page_size()))
+}
+
+/// Fails if the kernel would give a node less buffer than it asks for in a cluster of so many members.
+pub fn check_socket_buffers(members: usize) -> io::Result<()> {
+    let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+    enlarge_buffers(&socket)?;
+    let wanted = receive_buffer_bytes(members);
+    let (receive, send) = (set_receive_buffer(&socket, wanted)?, socket.send_buffer_size()? / 2);
+    if receive >= wanted && send >= SOCKET_BUFFER_BYTES {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "a socket gets {receive} bytes to receive and {send} to send, and a node wants \
+         net.core.rmem_max={wanted} and net.core.wmem_max={SOCKET_BUFFER_BYTES}"
+    )))
+}
+
+fn receive_buffer_bytes(members: usize) -> usize {
+    let wanted =
+        (members * MEMBER_BUFFER_BYTES).clamp(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_BYTES_MAX);
+    let setting = std::fs::read_to_string("/proc/sys/net/ipv4/udp_mem").unwrap_or_default();
+    wanted.min(share_of_udp_memory(&setting).unwrap_or(usize::MAX))
+}
+
+/// Returns what the kernel has granted.
+fn set_receive_buffer(socket: &Socket, bytes: usize) -> io::Result<usize> {
+    socket.set_recv_buffer_size(bytes)?;
+    sockopt::set_socket_recv_buffer_size_force(socket, bytes).ok();
+    Ok(socket.recv_buffer_size()? / 2)
 }
 
 fn enlarge_buffers(socket: &Socket) -> io::Result<()> {

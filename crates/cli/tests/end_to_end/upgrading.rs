@@ -1,0 +1,61 @@
+//! What `driftline upgrade` refuses. `scripts/test-upgrade` takes a cluster from one protocol to the next.
+
+use serde_json::Value;
+
+use crate::sandbox::{Sandbox, text};
+
+fn of_each_node(sandbox: &Sandbox, key: &str) -> Vec<Value> {
+    sandbox.list("nodes").iter().map(|node| node[key].clone()).collect()
+}
+
+#[test]
+fn it_restarts_nothing_on_bad_input_nor_where_something_would_be_lost() {
+    let sandbox = Sandbox::with_cluster(3);
+    let first = of_each_node(&sandbox, "id");
+    sandbox.fails("upgrade --skip n9", 1, &["no node `n9`"]);
+    for flags in [
+        "--at-once 0",
+        "--timeout 0s",
+        "--timeout soon",
+        "--restart-node=",
+        "--restart-member (",
+        "--finish --keep-protocol",
+    ] {
+        sandbox.fails(&format!("upgrade {flags}"), 2, &[flags.split([' ', '=']).next().unwrap()]);
+    }
+    sandbox.ok("cordon n2");
+    sandbox.fails("upgrade", 1, &["a write needs two open nodes"]);
+    sandbox.ok("uncordon n2");
+    sandbox.ok("door out --on n1 --allow 127.0.0.1");
+    sandbox.fails("upgrade", 1, &["n1 has a door", "--close-doors"]);
+    assert_eq!(of_each_node(&sandbox, "duty"), ["open"; 3]);
+    assert_eq!(of_each_node(&sandbox, "id"), first);
+}
+
+#[test]
+fn a_drain_that_cannot_end_is_called_off() {
+    let sandbox = Sandbox::with_cluster(3);
+    let first = of_each_node(&sandbox, "id");
+    let socket = sandbox.path().join("cluster/sockets/n0.clients");
+    let immovable = driftline_client::Node::connect_at(socket).unwrap();
+    sandbox.fails("upgrade --timeout 10s", 1, &["called off", "is not movable", "run it again"]);
+    assert_eq!(of_each_node(&sandbox, "duty"), ["open"; 3]);
+    assert_eq!(of_each_node(&sandbox, "id"), first);
+    immovable.pipe().unwrap();
+}
+
+#[test]
+fn the_version_names_the_commit_and_the_protocol() {
+    let said = text(&Sandbox::new().run("--version").stdout);
+    let (release, protocol) = (env!("CARGO_PKG_VERSION"), driftline_codec::PROTOCOL_VERSION);
+    let commit = said.strip_prefix(&format!("driftline {release} (commit "));
+    let commit = commit.and_then(|it| it.strip_suffix(&format!(", protocol {protocol})\n")));
+    assert!(
+        commit.is_some_and(|it| it == "unknown" || it.chars().all(|it| it.is_ascii_hexdigit())),
+        "{said}"
+    );
+    assert!(
+        include_str!("../../../../python/pyproject.toml")
+            .contains(&format!("version = \"{release}\""))
+    );
+}
