@@ -56,3 +56,7 @@ All above is of `c7e91eb2`, which was set aside. The demo's profile did not come
 | A macro that `main.rs` calls, and that includes git's log of `HEAD` | Chosen. Cargo then builds only the binary's own crate again. |
 
 Configuration and workloads are written by people, so their `format` is optional. The authority's register has it on its last line, as a test of the stored one holds its beginning.
+
+After a new commit, `cargo build --workspace --bins` compiled two crates, each binary's `main.rs`, in 5 s. A package of the development build passed `scripts/try-packages deb`.
+Its first pipeline, of 30 million lines, did not end within the 200 s that the whole trial was given on three starved cores. It now runs until each stage has moved.
+`scripts/try-packages git` passed too, with optimisation off. `scripts/package` was given its binary, so its call of `scripts/build-release` has not been run.

@@ -95,3 +95,16 @@ the version. And the register's records of services went through the same functi
 The first form of the command gave up as soon as one restart line of a batch had failed, and called the drains off while the other lines still ran. It now waits for them all.
 
 **From c7121f03** there is no roll. Its values name no version and its handshakes demand their own, so every daemon must stop once.
+
+### What was run
+
+All on three cores of a machine whose load was 170 to 450, with development builds.
+
+| run | outcome |
+| --- | --- |
+| `scripts/test-upgrade`, with a stamped copy | Passed, in 35 s. |
+| The same with `THOROUGH=1`, to the made-up release, in which 882 structs and variants differ | Passed, in 162 s. Twelve nodes and three members went up, back and up again, and in the last roll a cordoned node and a member were killed. A `run`, a job and two movable Python programs passed 7,323 lines in order, and one connection to a service lasted. |
+| Ctrl-C in a cluster of `up`, and then two commands at once | The later took over and finished. |
+| The audit's `upgrade-and-back`, with all three casts | No verdict. Its nodes waited for a core nearly all the time, moves took 6 to 9 s, and all three rolls stopped at their limit of 25 s. The first record had 302 findings, of which the twelve shown were slow moves and a stall, and the others were not judged. The cast of jobs alone did not fit either. |
+
+**Not covered.** The audit's plots have yet to pass on this code, and `upgrade-struck` has not been run. A stage keeps the preloaded library of the release that started it, so a release that changes the layout of their shared memory must read both.

@@ -63,12 +63,13 @@ impl Upgrade<'_> {
         self.save(Some(journal))?;
         let batch = Vec::from_iter(nodes.iter().filter(|it| names.contains(&it.name)));
         // A node may have died and come back during the drain, which has then drained its new run.
-        let outcome = self.drain(&names).and_then(|()| self.await_whole()).and_then(|now| {
-            self.drain(&names)?;
-            self.check_is_ours(journal)?;
-            let batch = Vec::from_iter(now.nodes.iter().filter(|it| names.contains(&it.name)));
-            self.restart(&batch, self.args.restart_node.as_deref())
-        });
+        let outcome =
+            self.drain(&names, journal).and_then(|()| self.await_whole()).and_then(|now| {
+                self.drain(&names, journal)?;
+                self.check_is_ours(journal)?;
+                let batch = Vec::from_iter(now.nodes.iter().filter(|it| names.contains(&it.name)));
+                self.restart(&batch, self.args.restart_node.as_deref())
+            });
         if outcome.is_err() && self.check_is_ours(journal).is_ok() {
             // A node that was not restarted is to take work again. One that cannot be asked is down.
             for node in batch {
@@ -84,9 +85,15 @@ impl Upgrade<'_> {
     }
 
     /// Until all of them are ready for SIGTERM at once.
-    fn drain(&self, names: &[String]) -> Result<()> {
+    fn drain(&self, names: &[String], journal: &Journal) -> Result<()> {
         let attempt = || {
             let mut subjects = Subject::reach_all(self.dir, names.to_vec())?;
+            // A command that has taken over may have restarted them, so this error is final.
+            if subjects.iter().any(|it| !it.report.duty.is_leaving())
+                && let Err(error) = self.check_is_ours(journal)
+            {
+                return Ok(Err(error));
+            }
             // First for all of them, or each would send processes to the others.
             for subject in subjects.iter_mut().filter(|it| it.report.duty == Duty::Open) {
                 subject.ask(Request::CordonForDrain)?;
@@ -104,18 +111,12 @@ impl Upgrade<'_> {
                     waits.extend(subject.missed_nodes());
                 }
             }
-            ensure!(
-                waits.is_empty(),
-                waits.join(
-                    "
-"
-                )
-            );
-            Ok(())
+            ensure!(waits.is_empty(), waits.join("\n"));
+            Ok(Ok(()))
         };
         let timeout = humantime::format_duration(self.args.timeout);
         self.retry(attempt)
-            .with_context(|| format!("a drain did not end within {timeout}, and was called off"))
+            .with_context(|| format!("a drain did not end within {timeout}, and was called off"))?
     }
 
     fn reach(&self, name: &str) -> Result<Subject> {

@@ -122,10 +122,7 @@ impl Upgrade<'_> {
             self.save(None)
         };
         roll(&mut journal).map_err(|error| {
-            anyhow!(
-                "{error:#}
-The upgrade has stopped. Mend that, and run it again to go on"
-            )
+            anyhow!("{error:#}\nThe upgrade has stopped. Mend that, and run it again to go on")
         })?;
         output::line(format_args!("restarted {all} on {}", journal.release))
     }
