@@ -1,6 +1,7 @@
 //! Starts daemons, and drives their processes through the control API.
 
 use std::collections::HashMap;
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::FromRawFd;
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -355,11 +356,21 @@ impl Node {
     pub fn start(config: Config) -> Self {
         let path = config.control.clone();
         let heap = Heap::new();
-        let thread = Some(thread::spawn(|| {
+        let mut thread = Some(thread::spawn(move || {
             heap.count_this_thread();
-            driftline_node::run(config, programs::all())
+            // Each daemon that starts in this process forks, and until its child has had a core, that has
+            // a copy of every socket here. So one of a daemon that has stopped may still hold its port.
+            eventually("its port", || match driftline_node::run(config.clone(), programs::all()) {
+                Err(Error::Listen { source, .. }) if source.kind() == ErrorKind::AddrInUse => None,
+                ended => Some(ended),
+            })
         }));
-        let mut client = eventually("the control socket", || Client::connect(&path).ok());
+        let mut client = eventually("the control socket", || {
+            if let Some(ended) = thread.take_if(|it| it.is_finished()) {
+                panic!("the daemon did not start: {:?}", ended.join());
+            }
+            Client::connect(&path).ok()
+        });
         client.call(Request::Subscribe, PATIENCE).unwrap();
         let Ok(Response::Info(info)) = client.call(Request::Info, PATIENCE) else { panic!() };
         Self { identity: info.identity, client, heap, thread }
