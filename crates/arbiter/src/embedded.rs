@@ -74,11 +74,11 @@ async fn serve(listener: Listener, stopped: oneshot::Receiver<()>) {
     };
     service.apply(vec![Command::NewCluster, Command::Found { seat: 0, found: Found::Nothing }]);
     confirm();
-    let (served, start) = (Arc::clone(&service), session::Start::now());
+    let (served, run) = (Arc::clone(&service), crate::nonce());
     let accept = listener.serve(move |channel, hello| async move {
         match hello {
             Hello::Node { entry, seen } => session::serve_node(&served, channel, entry, seen).await,
-            Hello::Survey => session::serve_survey(&served, channel, start, None).await,
+            Hello::Survey => session::serve_survey(&served, channel, run, None).await,
             Hello::Member { .. } => Err(ErrorKind::PermissionDenied.into()),
         }
     });

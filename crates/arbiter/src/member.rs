@@ -119,7 +119,7 @@ fn supervise(config: MemberConfig) -> Result<(), Error> {
             offers,
             disk: Disk::open(&data_dir)?,
             data_dir,
-            start: session::Start::now(),
+            run: crate::nonce(),
         });
         let supervisor =
             Supervisor::new(Arc::clone(&member), installation, offered, is_new_cluster);
@@ -158,7 +158,7 @@ struct Member {
     peers: Arc<Peers>,
     offers: mpsc::Sender<Founding>,
     disk: Disk,
-    start: session::Start,
+    run: u64,
     data_dir: PathBuf,
 }
 
@@ -174,7 +174,7 @@ impl Member {
                 session::serve_survey(
                     &service,
                     channel,
-                    self.start,
+                    self.run,
                     unsaved.or_else(|| etcd::lack_of_room(&self.data_dir)),
                 )
                 .await

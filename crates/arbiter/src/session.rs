@@ -19,29 +19,16 @@ const NEWS_GAP_PER_NODE: Duration = Duration::from_micros(250);
 /// Past this, a node gets no outcome for an operation that waits for the members' disks.
 const HELD_MAX: usize = 4096;
 
-/// Of this server, so that an operator can tell that it has been restarted.
-#[derive(Clone, Copy)]
-pub struct Start {
-    id: u64,
-    at: Instant,
-}
-
-impl Start {
-    pub fn now() -> Self {
-        Self { id: crate::nonce(), at: Instant::now() }
-    }
-}
-
+/// `run` is drawn at each start of this server, so that an operator can tell that it has been restarted.
 pub async fn serve_survey(
     service: &Service,
     mut channel: Channel,
-    start: Start,
+    run: u64,
     disk_trouble: Option<String>,
 ) -> io::Result<()> {
     if timeout(SILENCE_MAX, service.commit(Command::Barrier)).await? {
         let survey = service.ledger().survey();
-        let release = driftline_codec::Release::ours();
-        let member = MemberRun { id: start.id, release, uptime: start.at.elapsed() };
+        let member = MemberRun { id: run, release: driftline_codec::Release::ours() };
         channel.send(&Survey { disk_trouble, member, ..survey });
     }
     timeout(SILENCE_MAX, channel.flush()).await?

@@ -55,7 +55,6 @@ pub struct Survey {
 pub struct MemberRun {
     pub id: u64,
     pub release: driftline_codec::Release,
-    pub uptime: std::time::Duration,
 }
 
 /// The first message of every connection.

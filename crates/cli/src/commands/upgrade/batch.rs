@@ -163,7 +163,7 @@ mod tests {
             node: Daemon {
                 name: number.to_string(),
                 arguments: Default::default(),
-                started: std::time::UNIX_EPOCH,
+                started: None,
                 run: String::new(),
                 release: Default::default(),
                 duty: Duty::Open,

@@ -24,8 +24,8 @@ pub struct Daemon {
     pub name: String,
     /// For the line that restarts it.
     pub arguments: [String; 2],
-    /// By this machine's clock. It may have been a little later, and was no earlier.
-    pub started: SystemTime,
+    /// A node's, by this machine's clock. It may have been a little later, and was no earlier.
+    pub started: Option<SystemTime>,
     /// Differs from one start to the next.
     pub run: String,
     pub release: Release,
@@ -42,7 +42,7 @@ impl Upgrade<'_> {
         nodes.sort_by(|a, b| a.zone.cmp(&b.zone));
         let daemons = Daemons {
             nodes: Result::from_iter(nodes.iter().map(|it| Daemon::of_node(it, asked)))?,
-            members: Result::from_iter(members.into_iter().map(|it| Daemon::of_member(it, asked)))?,
+            members: Result::from_iter(members.into_iter().map(Daemon::of_member))?,
             protocol: nodes.iter().filter_map(|it| it.protocol).min().context("no node is left")?,
         };
         ensure!(!daemons.members.is_empty(), "no node of this machine can ask the arbiter");
@@ -62,7 +62,7 @@ impl Daemon {
             Some(Self {
                 name: name.clone(),
                 arguments: [name.clone(), node.address?.ip().to_string()],
-                started: asked.checked_sub(Duration::from_secs(node.uptime_s?.checked_add(1)?))?,
+                started: asked.checked_sub(Duration::from_secs(node.uptime_s?.checked_add(1)?)),
                 run: node.id.clone()?,
                 release: node.release.clone()?,
                 duty: node.duty?,
@@ -79,7 +79,6 @@ impl Daemon {
 
     fn of_member(
         MemberHealth { address, trouble, run, register_closed, .. }: MemberHealth,
-        asked: SystemTime,
     ) -> Result<Self> {
         if let Some(why) = register_closed {
             bail!("the arbiter's register is closed: {why}");
@@ -89,7 +88,7 @@ impl Daemon {
             Some(Self {
                 name: address.to_string(),
                 arguments: [address.ip().to_string(), address.port().to_string()],
-                started: asked.checked_sub(run.uptime)?,
+                started: None,
                 run: run.id.to_string(),
                 release: run.release,
                 duty: Duty::Open,

@@ -8,6 +8,7 @@ use driftline_node::control::{Request, Response};
 use serde::{Deserialize, Serialize};
 
 use super::Upgrade;
+use super::daemons::Daemon;
 use crate::output;
 use crate::survey::TIMEOUT;
 
@@ -18,8 +19,10 @@ const FORMAT: u32 = 1;
 pub struct Journal {
     format: u32,
     pub release: Release,
-    /// A daemon that has started on that release since then is done.
+    /// A node that has started on that release since then is done.
     pub began: SystemTime,
+    /// The members' runs at that time. The first is restarted so soon after it that no clock could tell.
+    pub members: Vec<String>,
     /// The nodes that it has last begun to drain.
     pub batch: Vec<String>,
     /// Drawn by each command that takes the upgrade up. The one before then stops.
@@ -28,17 +31,18 @@ pub struct Journal {
 
 impl Upgrade<'_> {
     /// Changes nothing. An unfinished upgrade to another release leaves only its batch to this one.
-    pub(super) fn open_journal(&self) -> Result<Journal> {
+    pub(super) fn open_journal(&self, members: &[Daemon]) -> Result<Journal> {
         let (release, mut began, mut batch) = (Release::ours(), SystemTime::now(), Vec::new());
+        let mut members = Vec::from_iter(members.iter().map(|it| it.run.clone()));
         if let Some(earlier) = self.load()? {
             batch = earlier.batch;
             if earlier.release == release {
-                began = earlier.began;
+                (began, members) = (earlier.began, earlier.members);
                 let began = humantime::format_rfc3339_seconds(began);
                 output::note(format_args!("going on with the upgrade that began at {began}"));
             }
         }
-        Ok(Journal { format: FORMAT, release, began, batch, command: rand::random() })
+        Ok(Journal { format: FORMAT, release, began, members, batch, command: rand::random() })
     }
 
     pub(super) fn check_is_ours(&self, journal: &Journal) -> Result<()> {

@@ -94,10 +94,9 @@ impl Upgrade<'_> {
         // Or the restarted daemons could not talk to the others.
         Version::try_from(protocol).context("this release cannot join the cluster")?;
         let at_once = self.args.at_once.map_or(nodes.len().div_ceil(10), usize::from);
-        let mut journal = self.open_journal()?;
-        for daemons in [&mut members, &mut nodes] {
-            daemons.retain(|it| it.started < journal.began || it.release != journal.release);
-        }
+        let mut journal = self.open_journal(&members)?;
+        members.retain(|it| journal.members.contains(&it.run) || it.release != journal.release);
+        nodes.retain(|it| it.started < Some(journal.began) || it.release != journal.release);
         // The arbiter of `up` is its supervisor's.
         members.retain(|_| self.args.restart_member.is_some());
         let mut waiting = self.queue(nodes, &journal)?;
