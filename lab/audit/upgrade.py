@@ -125,7 +125,10 @@ class _Operator:
             command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         ) as process:
             for line in process.stdout or ():
-                self._batch_began, said = now(), said + line
+                said += line
+                # That may be said while a batch is already draining.
+                if not line.startswith("waiting for the cluster"):
+                    self._batch_began = now()
                 print(f"{now() - began:5.1f} s: {line}", end="", flush=True)
         if process.returncode:
             self._fail(said)
