@@ -108,3 +108,40 @@ All on three cores of a machine whose load was 170 to 450, with development buil
 | The audit's `upgrade-and-back`, with all three casts | No verdict. Its nodes waited for a core nearly all the time, moves took 6 to 9 s, and all three rolls stopped at their limit of 25 s. The first record had 302 findings, of which the twelve shown were slow moves and a stall, and the others were not judged. The cast of jobs alone did not fit either. |
 
 **Not covered.** The audit's plots have yet to pass on this code, and `upgrade-struck` has not been run. A stage keeps the preloaded library of the release that started it, so a release that changes the layout of their shared memory must read both.
+
+## An independent test
+
+On three cores of a machine whose load was 200 to 400, with development builds, and the made-up release unless it says otherwise.
+
+| tried, on five nodes and three members | outcome |
+| --- | --- |
+| Bad input to each flag, a release that was not installed, and a line that restarts nothing | Each was named, and every node was left open. |
+| `--skip`, and then `--finish` | The protocol stayed, and the skipped node was named. The next `upgrade` restarts every node again, unless those are skipped. |
+| A draining node killed with its stages in mid-move | The roll went on. The `run` whose own node it was said so, and the other three lines were whole. |
+| Every daemon killed under `--keep-protocol`, and then the way back | The protocol stayed, and the service answered after each. |
+| The old release on one node after step 4, and on all after a whole stop | The one was refused. The whole came up with the old protocol. |
+| A service and certificates of `c7121f03`, across a whole stop | Kept. The service answered again within 20 s. |
+| Two commands 0, 2 and 6 s apart, with a stamped copy | One stopped and the other finished. Once the earlier won, as its check and its write of the record are two steps. |
+| The commit's macro outside a checkout | It gives `None`. No whole build was made there. |
+
+| the audit, with one cast at a time | findings, all read |
+| --- | --- |
+| `upgrade-struck`, sockets | None, in 524 connections. |
+| `upgrade-and-back`, sockets | None of 1,213 connections failed. Six waited for 5.1 to 5.7 s, which is over the limit. |
+| `upgrade-struck`, actors | One slow move, and nine moves that a drain had rightly refused. The plot had taken the command's line about waiting for the start of a batch. |
+| The same, with the plot mended | It starved, and the third drain passed its 25 s. Of 107 findings, 78 were waits, and the rest came of that drain. None was about data. |
+
+So the cast of actors has yet to pass, and that of jobs was not run.
+
+**The codec's cost.** callgrind counted the 17 frames of the fuzzer's corpus that are valid and under 256 bytes, with link-time optimisation. Their bytes are the same.
+
+| instructions for a frame | before | after |
+| --- | --: | --: |
+| Encoding | 571 | 594 |
+| Decoding | 447 | 454 |
+
+**Found by reading.** A command that went on with an upgrade told from a member's uptime whether it was done. That is wrong by as long as a look at the cluster takes, and the first member restarts
+within about two such looks. The record now lists the members' runs.
+
+**A test of the daemons that failed once.** A restarted node never bound its control socket. All of those tests' daemons share a process, and each forks a child that closes its descriptors only once it
+has a core. Until then it holds every port, even that of a daemon which has stopped. That was found by reading and not reproduced. The tests' daemons now wait for their port, and show any other error.
