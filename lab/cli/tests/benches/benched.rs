@@ -71,6 +71,27 @@ impl Sandbox {
     }
 }
 
+/// Requires that `run`, which is given the load's length in seconds, completes all these moves.
+///
+/// The processes exit when the load stops, and a move that is still queued then is skipped. How many
+/// those are says only how fast the machine is, so such a run is followed by a longer one. No run may
+/// refuse a move or lose one.
+#[track_caller]
+pub fn assert_every_move_completes(moves: u64, least_s: u64, mut run: impl FnMut(u64) -> Benched) {
+    for seconds in [least_s, 4 * least_s, 16 * least_s] {
+        let report = run(seconds);
+        let count = |key| report["moves"][key].as_u64().unwrap();
+        let said = format!("in {seconds} s: {:#}\n{:#}", report["moves"], report["evidence"]);
+        assert_eq!([count("refused"), count("lost")], [0, 0], "{said}");
+        assert_eq!(count("completed") + count("skipped"), moves, "{said}");
+        if count("completed") == moves {
+            return;
+        }
+        println!("{said}");
+    }
+    panic!("some of {moves} moves were never made");
+}
+
 /// Leave to run a bench. Each is a whole cluster that is held to real deadlines, and two dozen at once
 /// starve each other. Starved nodes have tests of their own.
 struct Turn;

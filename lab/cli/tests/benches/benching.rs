@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use driftline_history::{MoveStep, Node, ProcessId, What, read_files};
+use driftline_history::{MoveStep, Node, ProcessId, Reply, What, read_files};
 use serde_json::Value;
 
+use crate::benched::{Benched, assert_every_move_completes};
 use crate::sandbox::Sandbox;
 
 fn count(report: &Value, path: &str) -> u64 {
@@ -279,21 +280,25 @@ fn a_history_checked_in_shards_gets_the_verdict_that_it_gets_whole() {
 
 #[test]
 fn real_processes_carry_a_workload_and_move() {
-    let workload = r#"
+    assert_every_move_completes(20, 4, run_real_processes);
+}
+
+fn run_real_processes(seconds: u64) -> Benched {
+    let load = r#"
         nodes = 4
         warmup_s = 0.5
-        duration_s = 4
         group = [
             { name = "chain", kind = "pipeline", program = "rust", count = 3, stages = 3, rate = 200 },
             { name = "queue", kind = "shared", program = "rust", sources = 2, sinks = 2, rate = 100 },
         ]
         move = [{ rate = 10, until_s = 2 }]
     "#;
+    let workload = format!("duration_s = {seconds}\n{load}");
     let sandbox = Sandbox::new();
     let mut pids = std::collections::BTreeSet::new();
     let report = std::thread::scope(|scope| {
         let named = std::thread::Builder::new().name("real-processes".to_owned());
-        let run = named.spawn_scoped(scope, || sandbox.bench(workload, "")).unwrap();
+        let run = named.spawn_scoped(scope, || sandbox.bench(&workload, "")).unwrap();
         while !run.is_finished() {
             let real =
                 sandbox.processes().into_iter().filter(|it| it.command.contains("bench-process"));
@@ -302,9 +307,19 @@ fn real_processes_carry_a_workload_and_move() {
         }
         run.join().unwrap()
     });
-    assert_eq!(count(&report, "/moves/completed"), 20);
-    assert!(pids.len() > 13, "each move starts another process: {pids:?}");
-    assert!(count(&report, "/writes/wait_meeting_move/count") > 0);
+    if count(&report, "/moves/skipped") == 0 {
+        assert!(pids.len() > 13, "each move starts another process: {pids:?}");
+        assert!(count(&report, "/writes/wait_meeting_move/count") > 0);
+    }
     assert!(count(&report, "/writes/wait/max") > 0, "every write was read");
-    assert!((1_700..2_300).contains(&count(&report, "/writes/saved")), "{}", report["writes"]);
+    // The report leaves out what a slow relay passes on after the load has stopped.
+    let mut saved = 0;
+    read_files(std::slice::from_ref(&report.history), |event| {
+        saved +=
+            u64::from(matches!(event.what, What::Return { result: Ok(Reply::Saved { .. }), .. }));
+    })
+    .unwrap();
+    let per_second = saved as f64 / (seconds as f64 + 0.5);
+    assert!((425.0..575.0).contains(&per_second), "{saved} writes: {}", report["writes"]);
+    report
 }

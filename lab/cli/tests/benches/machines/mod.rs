@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde_json::Value;
 
 use self::room::Room;
-use crate::benched::Benched;
+use crate::benched::{Benched, assert_every_move_completes};
 use crate::sandbox::text;
 
 const WORKLOAD: &str = r#"
@@ -109,18 +109,21 @@ fn records_that_outlive_their_machine_leave_nothing_in_doubt() {
 #[test]
 fn no_quota_refuses_the_moves_of_a_bench() {
     let room = Room::new(2);
-    let workload = r#"
+    let load = r#"
         nodes = 2
         warmup_s = 0
-        duration_s = 2
         group = [{ name = "pipes", kind = "pipeline", count = 256, stages = 2 }]
         move = [{ pick = "all" }]
     "#;
-    room.sandbox.write("workload.toml", workload);
-    let output = room.bench("--pki pki --json").output().unwrap();
-    let report: Value = serde_json::from_slice(&output.stdout)
-        .unwrap_or_else(|_| panic!("{}", text(&output.stderr)));
-    assert_eq!(report["moves"]["completed"], 512, "{:#}", report["evidence"]);
+    assert_every_move_completes(512, 2, |seconds| {
+        room.sandbox.write("workload.toml", &format!("duration_s = {seconds}\n{load}"));
+        let mut run = Benched::new();
+        let flags = format!("--pki pki --json --history '{}'", run.history.display());
+        let output = room.bench(&flags).output().unwrap();
+        run.report = serde_json::from_slice(&output.stdout)
+            .unwrap_or_else(|_| panic!("{}", text(&output.stderr)));
+        run
+    });
 }
 
 #[test]
