@@ -113,3 +113,20 @@ What remains:
 - Where every simulated thread waits up to 3 s for each 20 ms of a core, 7 of 5,800 watched peers are given up. With 2 s none is.
 - Nodes that all stand still for longer than `give-up` still lose each other, as told above.
 - Witnesses that alone drop to 120 ms a datagram, from one moment to the next, are given up by the hundred. Nobody hears them, and they answer no probe for 2.6 s.
+
+## An independent test
+
+Real nodes, 16 to 40 of them, ran 7ff1b3bb beside a build from before these rules. Each case ran once, on one to three cores that other work shared, so most runs were overloaded for much of the time.
+No byte was lost or repeated in any run, and the bench counted no living node as given up. Cuts and pauses of 1.4 s, and cuts of 10 s under a `give-up` of 30 s, caused no error. But many errors were late, with both builds.
+
+| late errors | before | 7ff1b3bb |
+| --- | --: | --: |
+| 20 of 40 nodes are partitioned | 8 | 74 |
+| The same, in one direction | 654 | 872 |
+| A zone of 10 is paused for 8 s | 193 | 193 |
+| Kills, pauses and partitions of up to 24 nodes, in turn | 267 | 1,155 |
+| The first 30 s of `overlapping.toml`, at 15% of its rates | 829 | 368 |
+
+- **A woken node with many peers hears of its losses late.** In the paused zone, one node's log has them spread over 0.8 s, where 0.5 s are allowed. The equal counts suggest that CPU is not the cause. It is not traced.
+- **A short side of a partition kept its peers until the healing,** 6 s later, in one run of `partitions_and_pauses` on overloaded cores. It had reported them after 4 s. That fits the first of the limits above: such a side has no news of most members, so one slow answer makes it uninformed. It was not staged.
+- Seven errors had no cause that the checker knows, in two runs with many overlapping faults, and four with the older build. They are not traced.
