@@ -80,6 +80,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 
 - [Cheaper turns, and a build with a profile](cheaper-turns.md)
 - [The peak fits on one machine](the-peak-fits.md)
+- [The calm peak on real machines](the-calm-peak-on-real-machines.md)
 - [Why the peak does not fit one machine](peak.md)
 - [The wait of a write that meets a move](the-wait-at-a-move.md)
 - [What a write costs at half the peak](cold-wake-ups.md)
