@@ -6,6 +6,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 ## Targets and results
 
 - [The targets of the growth after c7121f03, beside the results](growth-targets.md)
+- [The figures up to c7121f03](the-figures-up-to-c7121f03.md)
 - [The baseline](baseline.md)
 - [What became of the bugs of 9078b33a](fixes-since-9078b33a.md)
 - [The long checks at `9c7c1241`](the-final-check.md)

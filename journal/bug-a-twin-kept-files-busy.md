@@ -25,7 +25,7 @@ That showed a small shell with one open file frozen for 80 to 195 ms, and `cargo
 which waits for a grace period. The process outside the stage now keeps that event until the old copy has ended (`ways::rounds::the_closing_of_the_witness_is_no_part_of_that_wait`). The shell was then frozen for 17 to 38 ms, in a debug build.
 To wait only for the program's own processes would not do, as traced threads outlast their death until the warden has gone.
 
-[docs/performance.md](../docs/performance.md#unmodified-programs) has the freezes since: the gap that the heap of 1 GiB sees was 10.0 and 21.9 ms, and 10.2 and 22.3 were reported. A third run failed as it placed its stages, with "already on that node", which was not traced.
+[docs/performance.md](the-figures-up-to-c7121f03.md#unmodified-programs) has the freezes since: the gap that the heap of 1 GiB sees was 10.0 and 21.9 ms, and 10.2 and 22.3 were reported. A third run failed as it placed its stages, with "already on that node", which was not traced.
 
 ## `cargo` still moved too seldom
 

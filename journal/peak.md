@@ -60,7 +60,7 @@ the bytes are read, would not notice. But every `write` would return 10 ms later
 
 ## The outcome
 
-[The performance page](../docs/performance.md#the-peak) has every run. The 27 cores that carry 60% of the writes are little more than the 23.6 that carried a fifth. But the peak still does not fit:
+[The performance page](the-figures-up-to-c7121f03.md#the-peak) has every run. The 27 cores that carry 60% of the writes are little more than the 23.6 that carried a fifth. But the peak still does not fit:
 at 80% the machine is full and waits are seconds, and the full rate gave no report in 370 s.
 
 Five seconds of the full rate at `67ca841`, by `perf record -a -F 99`: the kernel 49%, the binary 40%, libc 10.5%, etcd 0.1%. It is flat. The top symbols are `_raw_spin_unlock_irqrestore` 4.1%,

@@ -21,7 +21,7 @@ that are idle, with a conversion on every first use. That was not built.
 
 ## The busiest of 10,000 nodes
 
-`cargo xtask crowd` runs the real cores in the simulator with the same load on each node, and all connections to one listener. [The figures](../docs/performance.md#ten-thousand-nodes-simulated)
+`cargo xtask crowd` runs the real cores in the simulator with the same load on each node, and all connections to one listener. [The figures](the-figures-up-to-c7121f03.md#ten-thousand-nodes-simulated)
 show that the mean node's messages do not grow. The busiest node's do: 56, 126 and 347 frames a second at 200, 2,000 and 10,000 nodes. That fits the listener's 32 desks sharing
 50, 500 and 2,500 connections a second, though the busiest node was not shown to be a desk.
 
