@@ -9,7 +9,7 @@ Unless a row says otherwise, a result is from a debug build on one machine whose
 | The twelve new reproductions hold | Each held when its fix landed, and eleven were run again together and held. |
 | The older reproductions still hold | Only those of the changed areas were run. Two fail by a changed rule: a read-only directory in `$TMPDIR` is kept in `/var/tmp`, and a cordon outlasts a restart. A few could not be set up. |
 | Each kind has an oracle that fails at c7121f03 | Files, pids, services, lent connections and Python do. The third copy's fails with that copy turned off. Those of `--tmp` and of the register itself cannot run there. |
-| At most two entries of lost data, wrong answers and holes | **Missed by two.** There were 39, and four are left. One has the attributes of two kinds of stand-in files. Another is a pid lock that a static program checks by `/proc`, or any program by a listing; six cures were rejected on paper. Speed work began with it open. Thirteen rows are now [differences](../docs/differences.md). |
+| At most two entries of lost data, wrong answers and holes | **Missed by three.** There were 39, and five are left. The newest is a locked private mapping of a truncated file, which c7121f03 has too. One has the attributes of two kinds of stand-in files. Another is a pid lock that a static program checks by `/proc`, or any program by a listing; six cures were rejected on paper. Speed work began with it open. Thirteen rows are now [differences](../docs/differences.md). |
 | Ordinary use is not refused | `real-programs` 14 of 14 with 790 moves; `real-sockets` 11 of 11; `real-builds` equal for bzip2 and xz, the others not run. New refusals: a stage of root's with a seccomp sandbox stays, and an undeclared file on another machine can fail a line. |
 | An independent test of each kind finds nothing new | **Missed.** They found four silent wrong answers about files, a second PostgreSQL on one directory, a hang in `accept`, a FIFO that spoilt the next run and two losses around the register. Those are fixed, but for the remainders in the list. Nobody has tested those fixes in turn. |
 | Stored services open whole | Both formats are imported, with a test. One whose creator had no `TMPDIR` now has that unset. |
@@ -20,16 +20,17 @@ Costs that were seen: nginx behind a door served 6,223 requests a second against
 
 | target | result |
 | --- | --- |
-| The collapse, on one machine | Shown in the simulator only: 255,968 false losses among 480 nodes, and now none. No campaign of real processes shows it yet. |
+| The collapse, on one machine | In the simulator, 255,968 false losses among 480 nodes became none. [With 160 real nodes](the-collapse-on-one-machine.md), c7121f03 and f63de307 lose thousands. 423a4f59 lost no untouched node, but restarted ones lost each other 88 times, and one had not joined after 90 s. **The campaign fails.** Those runs were short of CPU too. |
 | No false loss in the design's first two cases | Met: 0 and 0, against 6,620 and 2,200. |
-| The third case no worse | Met: 6 against 110. But nodes that all stall for over 4.4 s, or whose heartbeat threads all run slowly, lose each other, which c7121f03 outlasted. |
+| The third case no worse | Met: 6 against 110. Slow heartbeat threads [no longer lose anybody](bug-an-empty-table-passes-for-silence.md) in the simulator, but for 21 on one shared core. Nodes that all stall for over 4.4 s still lose each other, which c7121f03 outlasted. |
+| A death, pause or cut ends streams within 5 s | The tests of it pass on quiet cores. **On busy cores it is often missed,** and in three campaigns of five more often than before the mesh's last changes: 74 late errors against 8 for a partition through the middle, and 1,155 against 267 for mass faults. One run each, at 7ff1b3bb. |
 | Under a `give-up` of 30 s, real work outlasts 12 s | Met by `patience::` for a pipeline, a job, a build and a door. `partitions.toml` failed 1 write of 1,190,401 in one run, which was not traced, and none of 1,135,778 in another, in which 1,537 reports were late. |
 | `half-with-faults.toml`: 20 ms and no violation | **Missed, and worse than before** when it was last run whole; see the table below. [Slices](faults-on-overloaded-cores.md) on the later mesh had late errors, and none without a cause. |
-| Twice the capacity; one scheduler; reserved CPU; the watchdog's abort | **Missed.** In [surges of 20 s](twice-the-capacity.md) no node was lost and the pace was 0.86 and 0.89, but streams stood still for 6 and 26 s. A scheduler measured worse, and was not kept. No CPU is reserved, and the abort is not explained. |
-| At most 5 late or needless errors in 100,000 seeds | **Missed:** [3 of 5,000](bug-some-fresh-seeds-fail.md) by default, and 9 of 5,000 under a long `give-up`, at e2ee8a92. No fresh stories were run. No byte was silently lost, repeated or misrouted. |
-| The peak on 32 machines through two faults | Not run. It waits for the campaign on one machine. |
+| Twice the capacity; one scheduler; reserved CPU; the watchdog's abort | **Missed.** In [surges of 20 s](twice-the-capacity.md) no node was lost and the pace was 0.86 and 0.89, but streams stood still for 6 and 26 s. A scheduler measured worse, and was not kept. The units have a weight and heartbeats a priority, whose gain is not measured. The abort is not explained. |
+| At most 5 late or needless errors in 100,000 seeds | **Missed:** [2 of 8,400](the-cost-of-the-core.md) by default, and 16 of 8,400 under a long `give-up`. No fresh stories were run. No byte was silently lost, repeated or misrouted. Two seeds that the checks run newly fail, and are pinned. |
+| The peak on 32 machines through two faults | Not run. It waits for the campaign on one machine. **[Two runs with no fault](the-calm-peak-on-real-machines.md) lost living nodes,** 47,561 and 2,307 times. |
 | 10,000 nodes lose a tenth | Met, in one seed: no false loss, deaths found within 4.43 s, and at most 44 probes beyond a node's allowance. Each of three hubs sends 13,500 packets a second. |
-| `crates/mesh` under 4,200 lines; its page under 1,400 words | **Missed:** about 5,750, from 6,383. The page has 1,376. |
+| `crates/mesh` under 4,200 lines; its page under 1,400 words | **Missed:** 5,958, from 6,383. The page has 1,387. |
 
 Half the peak, with a thirty-second of its nodes killed and another cut off, ran three times in turn with c7121f03 on a quiet machine of 32 cores. The builds were release ones without LTO.
 The new code was the rewritten mesh just before its last fix. Nodes were overloaded for 37 to 48% of each run, and all six broke promises. No history was kept, so nothing is traced.
@@ -48,12 +49,16 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 
 | target | result |
 | --- | --- |
-| The whole peak in 5 ms | Not measured on this code. At 0603567c, cut to 10 s, it met a limit of 125 s three times of three; c7121f03 gave 15.3 and 14.0 s, and once met the limit. |
-| The prototype's eight changes | [Six are kept.](cheaper-turns.md) One cost throughput, and the move to AWS-LC is not finished. |
-| A build with a profile | `scripts/build-release`. With it and without LTO, [f493f460](cheaper-turns.md), a side branch with AWS-LC and the older mesh, gave 33.2 and 33.9 s at the peak, in 15 GiB, and 2.1 ms at half the peak. |
-| A freeze in 2.2 round trips, a move in 3.5, a shared write in 2.5 | [1.9, 3.2 and 3](frames-of-a-move-and-a-shared-write.md), on 12 nodes in one run. `tessel-tenth.toml` was not run. |
+@PEAK@
+| The prototype's eight changes | [Seven are kept](cheaper-turns.md), with AWS-LC as the one library. One cost throughput. |
+| A build with a profile | `scripts/build-release`. It has been timed with thin LTO, and not with its default of full LTO. |
+| Half the first version's wait for `tessel-half.toml` and `pipelines.toml` | Not run in turn. The half waited 1.16 ms in one run of 10 s, where the first version had 2.4 to 2.7 on another host. |
+| A freeze in 2.2 round trips, a move in 3.5, a shared write in 2.5 | **Two missed:** [2.4, 3.5 and 2.9](the-cost-of-the-core.md), for a fifth of `tessel-tenth.toml` in one run at f63de307. |
+| A node's cost within 1.3 times from 200 to 2,000 nodes | CPU 0.87. Memory **missed,** at 1.6. |
+| No group over 3 times a real network's p99 | **Missed:** [1.0 to 2.6 for four groups, 3.6 and 5.1 for two](the-calm-peak-on-real-machines.md), in a run that broke promises in its opening. |
+| Crowds | A write to a reader with 650 writers takes a third of the instructions, and a move of a server with 2,000 sockets a fifth fewer. No gain in a wait was shown. |
 | Idle wake-ups and memory | The heartbeat thread wakes 6.6 times a second, against 17.8. A resting peer takes about 105 bytes of the mesh. |
-| Pipelines, rebalance, storm, crowds, scaling and real machines | Not measured. |
+| `rebalance.toml`, `storm.toml`, and the floor in turn | Not measured. |
 
 ## Real pipelines at bash's speed
 
@@ -66,10 +71,25 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 | A strict write of 4 KiB in 50 µs | **Missed:** 137 to 152 µs, against 141 to 164 at c7121f03, on a quiet machine. |
 | Writes of 1 MiB at 3 times Redis | **Missed:** 1.2 times from Rust, and 0.44 under `run`. Doors and Python are no faster, and nginx's kept connections may be 11 to 20% slower. |
 | `exec`, and reruns | [Built](launchers-and-reruns.md), and tested with CMake and ninja. |
-| `run true` in 10 ms; 500 recipes a second; builds | **Missed:** 22 to 25 ms, against 31 to 33. The others were not measured. |
-| Moves of real programs | Not begun. |
+| `run true` in 10 ms; 500 recipes a second; builds within 1.15 | **[All missed:](the-cost-of-a-start.md#on-a-quiet-machine)** 25 to 26 ms; 468; 1.92 for busybox and 1.37 for xz-utils. |
+| Strict writes by the ring | [Built and not released.](writes-by-the-ring.md) Its first form took everyday pipelines from 1.82 to 1.49, and 4 KiB from 190 to 116 µs. An independent test mended two faults, and that form is neither timed nor checked by anybody else. |
+@MOVES@
+| 50 ms for every real program | **Not shown.** [Python's pools, git and ffmpeg go by twin](a-twins-kernel-state.md), in 32, 29 and 183 ms on overloaded cores. Pools took 284 and ffmpeg 1,008. |
+| Memory copied at the link's speed | **Missed.** [The cause](moving-by-twin.md) is the tunnels' small packets, and is not mended. |
 
-## Operation; copies and sockets
+## Operation
+
+| target | result |
+| --- | --- |
+| 12 nodes and 3 members roll up and back, with every promise held | [They rolled](upgrades.md) under a line, a job, a service and a library's stream, with a node and a member killed, and lost no byte. **Every promise is not shown:** the audit passed one cast of one plot, and the others had late calls on starved cores. From c7121f03 it takes one whole stop. |
+| The package, the wheel, `cargo install --git` and `pip` | Each ran a moving pipeline, from quick builds. The package has not been built with a profile. |
+| Under real Slurm, a line keeps to its nodes and memory, and `scancel` leaves nothing | [Met](allocations.md) with Debian's Slurm 22.05, without its cgroup plugins, before the independent test's three fixes. |
+| Drains that end | Built. A job that runs make moves only within its machine. |
+| Bad input to each new flag | Met. |
+| A dashboard for Grafana | Its queries pass `promtool` and name real metrics. It has not been opened in Grafana. |
+| Commands at 2,000 nodes; `service update` | Not begun. |
+
+## Copies and sockets
 
 Not begun.
 
@@ -78,7 +98,7 @@ Not begun.
 | target | result |
 | --- | --- |
 | Services, jobs, the stage's six parts and the faults are moved | Done. |
-| No more than 134,000 lines | **Missed, and growing:** about 3,400 more than the 137,000 of 93ff0a8e. |
+| No more than 134,000 lines | **Missed, and growing:** about 146,500. |
 | The README under 1,500 words, with the full list elsewhere | Met. |
-| `scripts/test` passes five times of five, in 15 minutes | Not tried. A run on a nearly quiet machine takes 15 minutes. At c7121f03 eleven tests failed on a kernel without `CONFIG_AF_UNIX_OOB`, which is mended. |
-| The manual, the figures and the last audit | The journal has [an index](README.md). The rest is not begun. |
+| `scripts/test` passes five times of five, in 15 minutes | **Missed.** Three tests [failed by chance](tests-in-lanes.md#three-failures-by-chance-at-223b1314-and-f63de307); one cause is mended, one avoided and one unknown. A run takes 15 to 23 minutes. At c7121f03 eleven tests failed on a kernel without `CONFIG_AF_UNIX_OOB`, which is mended. |
+| The manual, the figures and the last audit | The journal has [an index](README.md), and the page of figures is short, with no plots yet. The rest is not begun. |
