@@ -96,6 +96,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Faster starts](faster-starts.md)
 - [Stdio's ring](stdios-ring.md)
 - [A window that grows, and what a strict write still costs](growing-windows.md)
+- [Strict writes by the ring](writes-by-the-ring.md)
 - [What a start costs](the-cost-of-a-start.md)
 
 ## Unmodified programs
