@@ -23,7 +23,7 @@ Go and static programs make their own system calls.
 
 **Credit.** A block is at least 2 KiB, so a sixteenth of the room covered each write's overhead in the stream. Writes of 16 bytes would have overrun the reservation, and waited for their reader where no signal ends the wait. So the credit is now replaced at each renewal, and may fall.
 
-**What differs from a real write,** by reasoning. A bad address kills the program, where the kernel would say `EFAULT`. If another thread replaces stdout during the wait, the writer watches the head alone; if a move removes the ring just then too, that write returns before it is saved.
+**What differed from a real write** in the first version, by reasoning. A bad address killed the program, where the kernel would say `EFAULT`. If another thread replaced stdout during the wait, the writer watched the head alone; if a move removed the ring just then too, that write returned before it was saved. [Both are fixed](#an-independent-test).
 
 ## Measured
 
@@ -69,3 +69,35 @@ Its first form wrote 16 bytes at a time and passed, since its opening write had 
 The first rule gave up only after a yield of 100 µs. With 16 streams on four crowded cores that took 1.4 times as long as FUSE, and 1.2 times beside four busy loops: writers yielded to each other.
 Now any yield that lets another task run counts, as does a node that goes to sleep, and the respite doubles with each failure. The credit is renewed once for each sixteenth of the room, where it was after each write.
 The one comparison since, on a machine too crowded to prove anything, gave 4.0 to 6.6 s for those 16 streams against FUSE's 4.9 to 8.7. Neither change has been timed on a quiet machine, and no gain has been shown with 200 µs added.
+
+## An independent test
+
+**A bad address** did kill the program, with status 139 where bash's printed `EFAULT`. Ordinary programs can meet that: a mapped file that has shrunk, or a page that a collector protects.
+The kernel now makes the copy (`process_vm_readv`), and whatever it cannot read is left to a real write.
+
+**A replaced stdout.** The barrier needs descriptor 1, and the head alone was no substitute. By reading it had two more holes, with no move: a descriptor that is put back during the wait, and a stream that breaks while it is away.
+
+| option | outcome |
+| --- | --- |
+| A private copy of the descriptor for each write | Not built. The program could see it, and its close is a round trip. |
+| A move waits until the ring is saved | Not built. A frozen stage makes no calls, and a paused reader would hold the move up. |
+| The writer asks its supervisor once the ring is gone | Not built. It needs a new message, for a rare case. |
+| **Nobody can replace it** | Chosen. Only a process that has never had a second thread writes by the ring, and it blocks signals until the write is saved. A real write that has been sent delays handlers in the same way. |
+
+So Node, and Python with threads, make real writes as before. The new cases (`bad_addresses`, `saved signalled`, `has_ring_beside_a_thread`) each fail on the first version.
+The test that replaced stdout after a sleep of 1 ms could fail by chance, and `saved signalled` has taken its place.
+
+**What held.** Perl, Python, Node and a shell's loop printed what they do under bash, with and without `--churn 40`: with timers, a non-blocking stdout, and a reader that exits early.
+No write returned while the reader's node was paused, and each that had returned was delivered after the writer's node was killed. With a user's quota of memory used up, a write of 96 bytes
+to a stalled reader got no `EINTR` in 22 s, with or without this change.
+
+**Speed,** in seconds, on four cores of a machine whose load was over 100, with optimized builds run in turn. Each is the median of five, with the range. The old build is from `d10bd763` or shortly before.
+
+| writes of 4 KiB | old build | new, to descriptor 5 (FUSE) | new, by the ring |
+| --- | --: | --: | --: |
+| 16 streams of 600 | 8.9 (3.3 to 12.7) | 7.4 (3.1 to 11.3) | 4.8 (2.7 to 7.1) |
+| the same, beside four busy loops | 2.2 (1.6 to 3.0) | 2.1 (1.9 to 3.0) | 2.2 (1.9 to 2.5) |
+| one stream of 3,000 | 0.78 (0.62 to 0.81) | 0.62 (0.52 to 1.15) | 0.68 (0.46 to 1.06) |
+
+That shows no loss, and is too noisy to show a gain. Before the fixes, the second row's median of eight was 2.9 against 2.4, and one of three earlier runs took 18 s against 4, for no reason that was found.
+The fixes add six system calls to each write, and the figure of 1.49 was taken without them.
