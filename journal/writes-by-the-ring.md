@@ -101,3 +101,6 @@ to a stalled reader got no `EINTR` in 22 s, with or without this change.
 
 That shows no loss, and is too noisy to show a gain. Before the fixes, the second row's median of eight was 2.9 against 2.4, and one of three earlier runs took 18 s against 4, for no reason that was found.
 The fixes add six system calls to each write, and the figure of 1.49 was taken without them.
+
+**The suite.** 777 of the 778 tests of `programs` passed, and the three new plants were caught. `interrupts::a_long_write_that_such_a_pause_has_interrupted_is_saved_once` failed at a load of about 250: its stage was lost.
+It uses no ring, and its two paused nodes had probably given each other up, but that was not proved. The suites `clients` and `end_to_end` were not run.
