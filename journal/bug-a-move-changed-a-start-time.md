@@ -62,3 +62,9 @@ The warden now ends the stage when it reaps the server, with 125. A read can sti
 Test: `start_times::a_stage_fails_if_the_server_of_those_files_dies`.
 
 **Found and left.** A covered file belongs to root, where the kernel's belongs to the process's user. A descriptor for it that outlives its process gives `ESRCH` only until the pid is given out again, and then the new process's line.
+
+## Other mounts pinned a stage
+
+On a node without FUSE, a `grep` that had moved many times was refused for good, as if it had read its `/proc/PID/stat`. `RESOLVE_CACHED` gives `EAGAIN` for a name that is not cached, but also if any mount on the machine changes during the walk.
+Beside three loops of `unshare -m`, 28 of 20,000 lookups of a cached name failed so, up to 10 times in a row. Without them none did. A failed control marked every process as looked up, and a failed lookup could hide one that was.
+Each is now tried 64 times. That is a threshold, but the kernel gives no way to tell the two cases apart. The refusal itself was not reproduced, in 24 runs.

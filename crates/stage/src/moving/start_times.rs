@@ -29,6 +29,8 @@ use crate::supervisor::user::User;
 
 /// A kernel that is short of memory drops the names that were looked up longest ago.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A lookup in the cache also fails if any mount on the machine changes meanwhile, and does not say which it was.
+const CACHED_TRIES: usize = 64;
 
 /// What goes along in a move.
 #[derive(Default, Serialize, Deserialize)]
@@ -98,11 +100,10 @@ impl Births {
     fn look(&mut self, cell: &Cell) -> io::Result<()> {
         let find = |path: &str, how| openat2(CWD, path, OFlags::PATH, Mode::empty(), how).is_ok();
         let own = format!("/proc/{}/stat", std::process::id());
-        let can_tell = find(&own, ResolveFlags::empty()) && find(&own, ResolveFlags::CACHED);
+        let is_cached = |path: &str| (0..CACHED_TRIES).any(|_| find(path, ResolveFlags::CACHED));
+        let can_tell = find(&own, ResolveFlags::empty()) && is_cached(&own);
         let is_looked_up = |pid: &i32| {
-            !can_tell
-                || self.looked_up.contains(pid)
-                || find(&format!("/proc/{pid}/stat"), ResolveFlags::CACHED)
+            !can_tell || self.looked_up.contains(pid) || is_cached(&format!("/proc/{pid}/stat"))
         };
         self.looked_up = cell.processes()?.filter(is_looked_up).collect();
         Ok(())
