@@ -49,7 +49,8 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 
 | target | result |
 | --- | --- |
-@PEAK@
+| The whole peak in 5 ms, in the worst of three runs | **Missed: [6.81, 6.15 and 6.71 ms](../docs/performance.md#the-peak)** at a05337bc, with a profile. c7121f03, in turn and without one, had 23 to 25 s. No violation, and every move completed. |
+| 1.2 times the floor's cores; 10 GiB; open in 20 s | **All missed:** 26.4 cores, where the floor once took 18; 16.7 GiB; 31 s. |
 | The prototype's eight changes | [Seven are kept](cheaper-turns.md), with AWS-LC as the one library. One cost throughput. |
 | A build with a profile | `scripts/build-release`. It has been timed with thin LTO, and not with its default of full LTO. |
 | Half the first version's wait for `tessel-half.toml` and `pipelines.toml` | Not run in turn. The half waited 1.16 ms in one run of 10 s, where the first version had 2.4 to 2.7 on another host. |
@@ -73,7 +74,7 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 | `exec`, and reruns | [Built](launchers-and-reruns.md), and tested with CMake and ninja. |
 | `run true` in 10 ms; 500 recipes a second; builds within 1.15 | **[All missed:](the-cost-of-a-start.md#on-a-quiet-machine)** 25 to 26 ms; 468; 1.92 for busybox and 1.37 for xz-utils. |
 | Strict writes by the ring | [Built and not released.](writes-by-the-ring.md) Its first form took everyday pipelines from 1.82 to 1.49, and 4 KiB from 190 to 116 µs. An independent test mended two faults, and that form is neither timed nor checked by anybody else. |
-@MOVES@
+| `bench-meeting` in 5 ms; freezes of 5 and 15 ms | **Not shown.** On overloaded cores its p99 fell from 53 and 57 ms to 31 and 22, with one change that was then taken back. A small program's freeze did not change. |
 | 50 ms for every real program | **Not shown.** [Python's pools, git and ffmpeg go by twin](a-twins-kernel-state.md), in 32, 29 and 183 ms on overloaded cores. Pools took 284 and ffmpeg 1,008. |
 | Memory copied at the link's speed | **Missed.** [The cause](moving-by-twin.md) is the tunnels' small packets, and is not mended. |
 
