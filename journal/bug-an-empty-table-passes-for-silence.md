@@ -130,3 +130,8 @@ No byte was lost or repeated in any run, and the bench counted no living node as
 - **A woken node with many peers hears of its losses late.** In the paused zone, one node's log has them spread over 0.8 s, where 0.5 s are allowed. The equal counts suggest that CPU is not the cause. It is not traced.
 - **A short side of a partition kept its peers until the healing,** 6 s later, in one run of `partitions_and_pauses` on overloaded cores. It had reported them after 4 s. That fits the first of the limits above: such a side has no news of most members, so one slow answer makes it uninformed. It was not staged.
 - Seven errors had no cause that the checker knows, in two runs with many overlapping faults, and four with the older build. They are not traced.
+
+## A healthy node has no excuse
+
+`partitions_and_pauses` then failed on a quiet machine too, with 188 late errors, probably because one slow answer made the small side of a partition uninformed; that run was not traced.
+A node is now uninformed only if its own datagrams have also waited 200 ms to be sent within the last 4.4 s, so a healthy node believes slow witnesses again, and the figures above are from before this change.
