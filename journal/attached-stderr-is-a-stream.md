@@ -31,3 +31,9 @@ A detached service keeps the old path, since its log promises nothing, and so no
 
 **Test.** `services::endings::and_a_running_workers_lines_after_each_node_has_crashed_in_turn`.
 In one run by hand on five nodes, six workers moved three times a second while a collector's node was paused, killed, drained or terminated, eight times in all. Each of the 1,086 answered connections had its line shown once.
+
+## A note in the middle of a line
+
+`a_slow_one_shows_all_of_a_retired_workers_though_the_leader_is_drained` failed once. A piece of the stream can end in the middle of a line, and `serve` writes its own notes between pieces. In 7 of 32 runs it said there that the worker was lost, which would tear such a line. That is the likely cause; the failure itself did not recur.
+So `serve` now shows a piece only up to its last newline, and the rest stays in the stream for the next read. A piece without a newline is shown at once, so a note can still follow a line that its worker has yet to finish.
+The note itself is false, and remains: `serve` was blocked while the worker retired, and the next leader does not list it.

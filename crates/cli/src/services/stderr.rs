@@ -74,7 +74,8 @@ impl<'a> Stderr<'a> {
                 *is_over |= matches!(piece, Ok(Response::Stderr(Piece::End)));
                 let Ok(Response::Stderr(Piece::Bytes(bytes))) = piece else { return false };
                 if !bytes.is_empty() {
-                    io::stderr().write_all(&bytes).ok();
+                    let bytes = whole_lines(&bytes);
+                    io::stderr().write_all(bytes).ok();
                     (*offset, *is_over) = (*offset + bytes.len() as u64, false);
                     self.shown_at = Some(Instant::now());
                 }
@@ -137,4 +138,10 @@ impl<'a> Stderr<'a> {
             );
         }
     }
+}
+
+/// Up to the last newline, if there is one. The rest stays in the stream and begins the next piece, so that
+/// nothing which this command says in between lands in the middle of a line.
+fn whole_lines(piece: &[u8]) -> &[u8] {
+    piece.iter().rposition(|&it| it == b'\n').map_or(piece, |last| &piece[..=last])
 }

@@ -161,10 +161,17 @@ fn shows_all_late(count: usize, command: fn(&str) -> String) {
     std::thread::sleep(Duration::from_secs(1));
     ok(&rig, &command(leader.as_str().unwrap()));
     let lines = BufReader::new(serve.0.stderr.take().unwrap()).lines();
-    let numbers = lines.filter_map(|it| it.unwrap().parse::<usize>().ok()).take(count);
-    let reading = std::thread::spawn(move || numbers.eq(0..count));
+    let number = |line: String| line.parse::<usize>().inspect_err(|_| eprintln!("{line:?}")).ok();
+    let numbers = lines.filter_map(move |it| number(it.unwrap())).take(count);
+    let reading = std::thread::spawn(move || {
+        let mut next = 0;
+        let mut jumps =
+            Vec::from_iter(numbers.map(|it| (std::mem::replace(&mut next, it + 1), it)));
+        jumps.retain(|(due, shown)| due != shown);
+        (jumps, next)
+    });
     eventually("every line", || reading.is_finished().then_some(()));
-    assert!(reading.join().unwrap(), "some lines are missing");
+    assert_eq!(reading.join().unwrap(), (vec![], count), "lines due and shown instead; the end");
 }
 
 /// Its worker logs and runs the line that `call` sends it.
