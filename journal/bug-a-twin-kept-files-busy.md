@@ -69,3 +69,8 @@ A child of 1 GiB was so held for 1.5 to 1.7 s in all, in place of 8 to 12 ms, in
 
 **Open.** A larger child is still read while it runs. Expected to fail: `ways::rounds::so_is_a_large_one`.
 The warden and the node also read the `stat`, `status` and `maps` of running processes, as `ps` does. That takes microseconds, and has not been seen to do this.
+
+## Those short reads did it too
+
+The same test failed once more in the rounds of a move, and with a child that lives for 4 ms a trace of `exit_mmap` caught the warden freeing memory in its reads of `status`, `stat` and `mem`, three times beside three errors in 55 moves.
+A program that has such a child is now held for the first look at it and for the searches for rings and removed files, the rest of its inspection waits for the last stop, and a hold tells the living by `exe`, which borrows nothing.

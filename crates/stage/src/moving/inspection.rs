@@ -73,8 +73,9 @@ impl Warden {
 
     /// Finds most of what a move would harm, in a program that runs.
     pub(crate) fn glance(&mut self) -> io::Result<Holdings> {
-        let holdings =
-            self.holding_rules(&self.plumbing.names(), false).check(self.cell.processes()?)?;
+        let holdings = self.read_processes(|it| {
+            it.holding_rules(&it.plumbing.names(), false).check(it.cell.processes()?)
+        })?;
         self.check_files(holdings)
     }
 

@@ -211,6 +211,40 @@ impl Warden {
         result.or_else(|error| self.tell(&FromWarden::FellBack(error.to_string())).map(|()| None))
     }
 
+    /// The end of the first process is reported by the warden itself, which is then in no read.
+    fn keeps_file_busy(&self, process: Thread) -> bool {
+        let Some(root) = self.root else { return false };
+        let firsts @ [_, first] = [root.pid, self.first_process(root)].map(Pid::as_raw_pid);
+        let program = |pid| fs::read_link(format!("/proc/{pid}/exe")).ok();
+        let may_be_written = |it: PathBuf| !self.paths.is_same(&it) && Some(it) != program(first);
+        let maps_for_writing = || {
+            let maps = fs::read(format!("/proc/{}/maps", process.0)).unwrap_or_default();
+            Mapping::all_in(&maps).any(|it| it.access == "rw-s" && !it.is_deleted)
+        };
+        !firsts.contains(&process.0)
+            && (program(process.0).is_some_and(may_be_written) || maps_for_writing())
+    }
+
+    fn has_shy_process(&self) -> io::Result<bool> {
+        Ok(self.cell.processes()?.any(|it| self.keeps_file_busy(Thread(it))))
+    }
+
+    /// Even a read of `stat` borrows a process's memory, so the program is held for `read` if that could keep a file busy.
+    pub(crate) fn read_processes<T>(
+        &mut self,
+        read: impl FnOnce(&Self) -> io::Result<T>,
+    ) -> io::Result<T> {
+        if self.threads.is_holding() || !self.has_shy_process()? {
+            return read(self);
+        }
+        // What `read` finds may explain why it would not stop.
+        let held = self.hold();
+        let found = read(self);
+        self.release()?;
+        self.await_reentry()?;
+        found.and_then(|it| held.map(|()| it))
+    }
+
     fn living_root(&self) -> io::Result<i32> {
         let root = self.root.filter(|root| !root.exited).map(|root| root.pid.as_raw_pid());
         root.ok_or_else(|| io::Error::other("its first process has exited"))
@@ -294,10 +328,13 @@ impl Sitter<'_> {
 
     /// Returns how many bytes it has sent.
     fn copy_files(&mut self) -> io::Result<u64> {
-        let (warden, own) = (&*self.duty.attempt.0, self.own_files);
-        let processes = warden.cell.processes()?;
+        let (warden, own) = (&mut *self.duty.attempt.0, self.own_files);
+        let has_nameless = |warden: &Warden| {
+            let processes = warden.cell.processes()?;
+            Ok(own.is_some_and(|it| !nameless::find(it, processes).is_empty()))
+        };
         if !warden.scratch.as_ref().map_or(Ok(false), Scratch::has_files)?
-            && own.is_none_or(|it| nameless::find(it, processes).is_empty())
+            && !warden.read_processes(has_nameless)?
         {
             return Ok(0);
         }
@@ -410,19 +447,8 @@ impl Original for Sitter<'_> {
         self.duty.attempt.0.threads.is_paused(thread)
     }
 
-    /// The end of the first process is reported by the warden itself, which is then in no read.
     fn keeps_file_busy(&self, process: Thread) -> bool {
-        let warden = &*self.duty.attempt.0;
-        let Some(root) = warden.root else { return false };
-        let firsts @ [_, first] = [root.pid, warden.first_process(root)].map(Pid::as_raw_pid);
-        let program = |pid| fs::read_link(format!("/proc/{pid}/exe")).ok();
-        let may_be_written = |it: PathBuf| !warden.paths.is_same(&it) && Some(it) != program(first);
-        let maps_for_writing = || {
-            let maps = fs::read(format!("/proc/{}/maps", process.0)).unwrap_or_default();
-            Mapping::all_in(&maps).any(|it| it.access == "rw-s" && !it.is_deleted)
-        };
-        !firsts.contains(&process.0)
-            && (program(process.0).is_some_and(may_be_written) || maps_for_writing())
+        self.duty.attempt.0.keeps_file_busy(process)
     }
 
     fn own_files(&self) -> Option<&OwnFiles> {
@@ -442,12 +468,15 @@ impl Original for Sitter<'_> {
     }
 
     /// What fails while it runs is tried again in the last stop, which knows whether that was by chance.
+    /// What could keep a file busy is left to that stop too.
     fn look(&mut self, is_held: bool) -> io::Result<()> {
         let warden = &mut *self.duty.attempt.0;
         if is_held {
             let first_part = Some(warden.inspect_held()?).filter(|it| !it.0.need_it_held());
             *self.findings = Findings { first_part, inspection: None };
-        } else if let Some(first_part) = self.findings.first_part.take() {
+        } else if let Some(first_part) = self.findings.first_part.take()
+            && (warden.threads.is_holding() || !warden.has_shy_process()?)
+        {
             self.findings.inspection = warden.inspect_rest(first_part).ok();
         }
         Ok(())

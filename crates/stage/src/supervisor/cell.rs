@@ -259,7 +259,9 @@ impl Cell {
     /// listing missed, so it stays in the list.
     pub fn living_threads(&self) -> io::Result<Vec<Thread>> {
         let threads = self.threads()?.map(|(_, thread)| Thread(thread));
-        Ok(threads.filter(|thread| thread.state() != Some('Z')).collect())
+        // To read its state would borrow its memory, and so could keep its file busy past its end.
+        let has_program = |it: &Thread| fs::read_link(format!("/proc/{}/exe", it.0)).is_ok();
+        Ok(threads.filter(|it| has_program(it) || it.state() != Some('Z')).collect())
     }
 
     /// Whether the warden has a child besides these, and so whether any of the program is left.

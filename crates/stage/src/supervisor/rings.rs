@@ -83,7 +83,7 @@ impl Warden {
     /// The node has emptied them. A thread in the middle of a commit finds zeros, and writes instead.
     pub(crate) fn remove_rings(&mut self, attempt: u64) -> io::Result<()> {
         self.rings.closed_for = attempt;
-        if !self.rings.may_exist || self.find_rings()?.is_empty() {
+        if !self.rings.may_exist || self.read_processes(Self::find_rings)?.is_empty() {
             return Ok(());
         }
         let was_held = self.threads.is_holding();
