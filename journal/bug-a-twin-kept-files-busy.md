@@ -73,4 +73,4 @@ The warden and the node also read the `stat`, `status` and `maps` of running pro
 ## Those short reads did it too
 
 The same test failed once more in the rounds of a move, and with a child that lives for 4 ms a trace of `exit_mmap` caught the warden freeing memory in its reads of `status`, `stat` and `mem`, three times beside three errors in 55 moves.
-A program that has such a child is now held for the first look at it and for the searches for rings and removed files, the rest of its inspection waits for the last stop, and a hold tells the living by `exe`, which borrows nothing.
+A program that has such a child is now held for the first look at it and for the searches for rings and removed files, the rest of its inspection waits for the last stop, and a hold asks `exe` and `task`, which borrow nothing, though it still reads a thread that has siblings or is in a timed wait.

@@ -366,7 +366,16 @@ impl Thread {
 
     /// The first thread of its process.
     pub fn first(self) -> Option<Self> {
+        if self.is_alone() {
+            return Some(self);
+        }
         field(&self.text("status"), "Tgid:")?.parse().ok().map(Self)
+    }
+
+    /// Whether its process has no other thread. Unlike `status`, this borrows no memory, and so keeps no file busy.
+    pub fn is_alone(self) -> bool {
+        let threads = std::fs::metadata(format!("/proc/{}/task", self.0));
+        threads.is_ok_and(|it| std::os::unix::fs::MetadataExt::nlink(&it) == 3)
     }
 
     /// The threads of its process, with itself.

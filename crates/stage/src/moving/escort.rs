@@ -109,6 +109,9 @@ impl HandedOver {
 
 /// The thread's process, if the thread is an addressee and that has others.
 pub(crate) fn addressed_through(thread: Thread) -> Option<Thread> {
+    if thread.is_alone() {
+        return None;
+    }
     let status = thread.text("status");
     let process = Thread(field(&status, "Tgid:")?.parse().ok()?);
     let has_others = field(&status, "Threads:")? != "1";
