@@ -8,7 +8,7 @@ from collections.abc import Collection
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import replace
 
-from . import lints
+from . import links, lints
 from .lanes import APART, CORES, Lane, lane_of
 from .steps import ROOT, Runner, Step
 from .workspace import Suite, Workspace, built_suite
@@ -47,6 +47,7 @@ def build_and_check(runner: Runner, parts: Collection[str]) -> list[Lane]:
 def _lint(runner: Runner, workspace: Workspace) -> None:
     runner.run(Step("rustfmt", ["cargo", "fmt", "--all", "--check"]))
     lints.check_no_example_is_skipped(runner, workspace.sources_without_doctests)
+    links.check_links(runner)
     lints.check_scripts(runner)
 
 

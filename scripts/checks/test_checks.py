@@ -7,6 +7,7 @@ import unittest
 from pathlib import Path
 
 from .lanes import CORES, Lane, lane_of, run_side_by_side
+from .links import dead_links
 from .lints import examples_in, files_under, language_of
 from .steps import ROOT, Runner, Step
 from .workspace import Suite
@@ -92,3 +93,23 @@ class Lints(unittest.TestCase):
             ("/// - An item\n///     that goes on.\n// ```", []),
         ]:
             self.assertEqual(list(examples_in(source)), lines, source)
+
+    def test_dead_links_are_found_and_sound_ones_are_not(self):
+        pages = "docs"  # Not spelt out below, where the check would take it for a page of this repository.
+        files = {
+            f"{pages}/a.md": "# It's `one`\n## Two\n## Two\n```sh\n# Three\n[no](link)\n```\n[x](#two-1) [x](#three)",
+            "b.md": f"[x]({pages}/a.md#its-one) [x]({pages}) `[no](link)` [x](https://x/y)\n[`x`](a.md)\n[x](..)",
+            "c.rs": f"// {pages}/a.md#two\n// {pages}/b.md",
+        }
+        with tempfile.TemporaryDirectory() as root:
+            for name, text in files.items():
+                Path(root, name).parent.mkdir(exist_ok=True)
+                Path(root, name).write_text(text)
+            found = list(dead_links(Path(root)))
+        expected = [
+            "b.md:2: a.md: no such file",
+            "b.md:3: ..: no such file",
+            f"c.rs:2: {pages}/b.md: no such file",
+            f"{pages}/a.md:8: #three: no such heading",
+        ]
+        self.assertEqual(found, expected)
