@@ -54,7 +54,7 @@ The outside recorder does not check 57 to 61, 67, 71 to 77 or 80 to 83, so their
 | 40 | `run` gives a shell's bytes and status. | **broken** | Unflushed output can [fall elsewhere among another stream's](larger-writes-from-stdio.md), and [`ulimit -f` applies to outputs](bug-a-limit-on-file-size-repeated-output.md). Every pipeline of the audit that gave 0 had a shell's bytes. |
 | 41 | A lost stage gives status 125. | held | The [`run` that heeded nothing](bug-a-waiting-run-heeds-nothing.md) while its node was drained is fixed. |
 | 42 | A stage's stream acts as a pipe. | not checked | Its one stated exception, `cmp -s`, is left for static programs. |
-| 43 | A moved program keeps its state. | narrowed | [The guide](../docs/run.md) excepts the kernel's own records, such as the start time. The [old size and times on NFS](bug-nfs-hid-a-moved-stages-own-changes.md) are fixed. No recorder checks these. |
+| 43 | A moved program keeps its state. | narrowed | [The guide](../docs/moves.md#what-a-program-can-notice) excepts the kernel's own records, such as the start time. The [old size and times on NFS](bug-nfs-hid-a-moved-stages-own-changes.md) are fixed. No recorder checks these. |
 | 44 | The jobserver's tokens. | not checked | |
 | 45 | `serve` serves each connection once. | held | The workers now [outlive any loss of the node of `serve`](bug-serve-dies-with-its-first-node.md). |
 | 46 | A drained node can be switched off. | held | |
@@ -597,3 +597,24 @@ one of its seeds gave a name two owners.
 
 The end-to-end tests need the whole machine. At `6939d771`, beside a load of over 200, 13 of their 71 failed. On 18 cores, 4 failed at `25748f63` beside other work, 2 at `84a9e1ca`, and 2 at `21df2413`.
 Those that were read were late or needless errors and slow recoveries, as on [starved nodes](bug-a-starved-node-reports-a-loss-late.md). On all 32 cores `84a9e1ca` passed them, and `fff912e0` failed 2. They now [take turns](bug-benches-of-the-tests-starved-each-other.md).
+
+## Where the documents promised less than the requirements
+
+These are the limits as they stood at `ea31892`, when the checklist was drawn up. D, E and most of C have since been struck out: what they allowed is a defect.
+
+| limit | the documents allowed | the sentence that it weakens |
+| --- | --- | --- |
+| A | A paused or frozen process hears of a loss only when it runs again. | "reports an explicit error within 5 seconds" |
+| B | A move in doubt leaves the process frozen; its streams, or the process, may be lost, with their saved bytes. | "It never hangs silently"; "those bytes are still delivered"; promise 23 |
+| C | A shared stream is lost with its saved bytes if both copies fail within 5 s, **or one fails while no verdict can be had**, though its readers live. | "those bytes are still delivered"; "each byte goes to exactly one sharer"; promise 23 |
+| D | Up to 10 s for a loss on a shared stream whose holder fails meanwhile. | "within 5 seconds" |
+| E | The 5 s count from the first byte that cannot cross, and not from the fault. | "dies or is cut off ... within 5 seconds" |
+| F | A TCP connection dies with its door's machine, though its process has moved away. | "network connections keep working" |
+| G | An unmodified program's sockets and buffered writes are not saved on return; it may take a loss for the end of its input. | "A write counts as saved once it returns"; "reports an explicit error"; "network connections keep working" |
+| 3 | An error comes between the last saved byte and the end. | "followed by end-of-stream" (it reconciles that with the explicit error) |
+| 8 | A dead sharer takes one read with it, which for `fileno()` and kernel pipes is up to 256 KiB. The others are told. | "each byte ... goes to exactly one sharer" |
+| 18 | Whole only up to 4 MiB; under `run`, a write of over 1 MiB is saved in parts. | "never applied partially" |
+| mesh.md | Under overload a silent node is reported in time, but its streams can end later. A path through two relays counts as none. | "within 5 seconds" |
+| known | [The known issues](../docs/known-issues.md), such as late errors and streams lost with no fault. They are defects, and no limits. | 13, 15, 46 |
+
+The checklist's promises 71 to 79 were taken from the documents at `ca98afab`, and 80 to 85 at `a167e6e0`.

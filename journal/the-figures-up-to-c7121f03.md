@@ -185,7 +185,7 @@ No run had a violation or a failed write, and every move completed. `bulk` was l
 scripts/bench-run --rounds 1 --megabytes 100
 ```
 
-A C program's blocks go by [a ring](../docs/run.md#stdios-ring). A program that calls `write` itself, as Perl and Python do, waits a round trip for each. `--buffered-writes` spares those waits.
+A C program's blocks go by [a ring](../docs/stdio.md#stdios-ring). A program that calls `write` itself, as Perl and Python do, waits a round trip for each. `--buffered-writes` spares those waits.
 
 `3bc172c7` ran on eight cores of a quiet AMD EPYC machine, in a release build without full LTO or a profile. Each cell has three runs, as multiples of bash's time.
 
@@ -262,7 +262,7 @@ waited 0.52 / **111** / 159 / 195, and a process was frozen for 10.5 / 158 / 197
 | 1 GiB, the longest gap on its own clock | 8.7 to 11.2 | 133 to 171 | 8.2 to 8.9 | 10.0 to 21.9 |
 
 The busy machine's load varied: CRIU alone took 31 to 42 ms for gzip in the third column's runs, and 56 to 57 in the fourth's.
-At `d8b39d5d` the 1 GiB program [waited for its old copy to end](../docs/run.md#moves). On one machine, a stage that has a shared file open for writing still does.
+At `d8b39d5d` the 1 GiB program [waited for its old copy to end](../docs/moves.md#how-a-stage-moves). On one machine, a stage that has a shared file open for writing still does.
 
 `scripts/bench-meeting 40`, twice, on three cores of a machine that was busy with other work, built without link-time optimisation. A Python program makes
 500 strict writes a second, and each wait counts from when the write was due. A run before these, with a simpler way of counting, froze the writer for 182 ms
@@ -346,3 +346,8 @@ No node asked the arbiter more than twice; the upkeep of leases is not simulated
 
 The cost of a node at 200 against 2,000 nodes (`scripts/bench-scaling`; its one trial, on a busy machine, broke a promise); the move rate at which 5 ms fails; a write rate at which
 the peak keeps 5 ms in every run; and `bulk` and unmodified programs on the present code. Only the pipelines and the peers have three runs each.
+
+## A FIFO against a socket
+
+From Python, over loopback on a busy machine, the median write of 4 KiB took 59 to 74 µs on a socket and 142 to 203 µs on a FIFO with one reader, in three runs.
+That was before the library had a thread of its own, which added about 50 µs to each.

@@ -42,7 +42,7 @@ const SYNTAX_ERROR: u8 = 2;
 /// Run a shell pipeline of unmodified programs, a stage a node
 ///
 /// The stages have this command's stdin, stdout, stderr, other pipes, directory, environment and user. Each
-/// write returns once it is saved on two nodes. That needs nodes that run as root, and so do moves.
+/// write returns once it is saved on two nodes. That needs nodes that run as root; on others, give --buffered-writes.
 ///
 /// A list of commands, as in `a | b; c`, is one stage, since each may need what the last left.
 ///

@@ -1,7 +1,7 @@
 //! Whose temporary directory a stage has: its caller's real one, or a private one.
 //!
 //! `--tmp` says which. Without it, a stage has the caller's if its line or its scripts ask for that, or if the
-//! caller has set `TMPDIR` to a shared path. `docs/run.md` has the table.
+//! caller has set `TMPDIR` to a shared path. `docs/files.md` has the table.
 
 use std::collections::BTreeSet;
 use std::env;
