@@ -8,7 +8,7 @@ were dropped, though the first sharer lived and would have read them. The indepe
 **Cause.** Three places took a silent reader for a dead one. The holder took its seat away, and dropped the queue with the last seat. A standby that had lost its holder
 went if no reader answered at once. And the reader itself ended for good when it lost the holder, before any call had asked.
 
-**Fix.** A lost reader becomes a *straggler* ([design](../docs/design.md#sharing)). It keeps its seat, and the queue its two copies, while bytes are unread that were saved before. A standby
+**Fix.** A lost reader becomes a *straggler* ([design](../docs/replication.md#stragglers)). It keeps its seat, and the queue its two copies, while bytes are unread that were saved before. A standby
 stays dormant for it, and a holder that others hear bids for its sake. It ends only when one of its reads fails, and a read first looks for the inbox. A grant that it never got is given to it again, unless another reader has recovered that.
 It does not become a sharer again: it was parted from its writers, and guarantee 13 owes it an error for that, after the saved bytes.
 
