@@ -2,6 +2,7 @@
 //!
 //! A block goes there at the very point at which a pipe would have got it, and is the node's from then on. So no
 //! byte depends on anything that this process does later, and a *barrier* only waits until the blocks are saved.
+//! Other writes to stdout may come the same way, each with a barrier of its own (`strict_writes.rs`).
 //! Whenever anything is amiss, the block goes by `write`. `stage/src/hosted/ring.rs` is the other side.
 
 use core::ffi::{CStr, c_char};
@@ -15,12 +16,12 @@ use crate::stat::{Stat, Statx};
 use crate::stdio::{CHAIN, FLAGS, File, Function, Hook, NUMBER, READ_AND_WRITE, TABLE};
 use crate::stdio::{WRITE_POINTER, patch};
 use crate::system::{self, EINTR, PAGE_BYTES, ask_warden, is_confined, set_errno};
-use crate::{size_limit, symbols};
+use crate::{size_limit, strict_writes, symbols};
 
 /// The oracle has passed with these. The sentinel depends on how glibc walks its list of streams.
 const PROVED_VERSIONS: core::ops::RangeInclusive<&[u8]> = b"2.31"..=b"2.41";
 
-const STDOUT: i32 = 1;
+pub const STDOUT: i32 = 1;
 const IOCTL: usize = 16;
 const MMAP: usize = 9;
 const MADVISE: usize = 28;
@@ -28,8 +29,12 @@ const SHARED_FIXED: usize = 0x31;
 const PRIVATE: usize = 0x22;
 const PRIVATE_FIXED: usize = 0x32;
 const WIPE_ON_FORK: usize = 18;
+const NANOSLEEP: usize = 35;
 const EIO: i32 = 5;
+const EBADF: i32 = 9;
+const ENOTTY: i32 = 25;
 const EAGAIN: isize = 11;
+const ENOTSUP: isize = 95;
 
 const UNBUFFERED: usize = 0x2;
 const NO_READS: usize = 0x4;
@@ -38,8 +43,11 @@ const LINE_BUFFERED: usize = 0x200;
 const USER_LOCK: usize = 0x8000;
 
 /// So many blocks go by `write` first. That doubles with each ring that is refused, or taken away before it has paid.
-const PATIENCE_MIN: u32 = 4;
-const PATIENCE_MAX: u32 = 1024;
+const PATIENCE_MIN: u32 = 4 * WRITES_PER_BLOCK;
+const PATIENCE_MAX: u32 = 1024 * WRITES_PER_BLOCK;
+/// A write that waits gains less than a block, so it takes this many to count for one.
+const WRITES_PER_BLOCK: u32 = 8;
+const BLOCK_BYTES_MIN: usize = 2048;
 const PAID_BYTES: u64 = 64 << 10;
 
 static OVERFLOW: Hook = Hook::new(3, "_IO_file_overflow");
@@ -48,16 +56,27 @@ static WRITE: Hook = Hook::new(15, "_IO_file_write");
 static STAT: Hook = Hook::new(18, "_IO_file_stat");
 pub static CLOSE: Hook = Hook::new(17, "_IO_file_close");
 
+static NAP: system::Time = [0, 100_000];
 static IS_ON: AtomicBool = AtomicBool::new(false);
+static TAKES_WRITES: AtomicBool = AtomicBool::new(true);
 /// A page for `Own`, and then the ring.
 static AREA: AtomicPtr<Own> = AtomicPtr::new(null_mut());
 static PATIENCE: AtomicU32 = AtomicU32::new(PATIENCE_MIN);
-static STRICT_BLOCKS: AtomicU32 = AtomicU32::new(0);
+static STRICT_WRITES: AtomicU32 = AtomicU32::new(0);
 static TEST_CANCEL: AtomicUsize = AtomicUsize::new(0);
 
 /// It is last in stdio's list of streams, and never empty. So `fflush(NULL)` and `exit` come to it, even if
 /// stdout's own buffer is empty, and whoever calls them.
 static SENTINEL: File = File([const { AtomicUsize::new(0) }; _]);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Block,
+    /// Its caller waits until it is saved. One that `is_hurried` counts towards asking for a ring, and any other against.
+    Write {
+        is_hurried: bool,
+    },
+}
 
 /// A child finds this all zeros, however it was forked.
 #[repr(C)]
@@ -66,7 +85,7 @@ struct Own {
     is_busy: AtomicBool,
     /// That of the stream to which the ring leads.
     device: AtomicU64,
-    /// How many blocks have been committed, and how many of those a barrier has waited for.
+    /// How many blocks have been committed, and how many of those a barrier has waited for. Writes count too.
     blocks: AtomicU64,
     awaited_blocks: AtomicU64,
 }
@@ -117,7 +136,7 @@ impl File {
         self.has_stdouts_number()
             && self.word(FLAGS) & (UNBUFFERED | LINE_BUFFERED) == 0
             && (BLOCK_BYTES_MIN..=BYTES).contains(&size)
-            && offer(data, size)
+            && offer(&[[data, size]], Kind::Block).is_some()
     }
 
     /// For the `result` of a flush.
@@ -137,7 +156,15 @@ extern "C" fn on_write(file: &File, data: usize, size: usize) -> isize {
     if is_overflow && file.leave_in_ring(data, size) {
         return size as isize;
     }
-    WRITE.call(file, data, size)
+    // SAFETY: stdio is about to write these.
+    let count = unsafe {
+        let call = || WRITE.call(file, data, size);
+        strict_writes::by_ring_or(file.word(NUMBER) as i32, &[data, size], 1, call)
+    };
+    if count < 0 {
+        file.0[FLAGS].fetch_or(ERROR_SEEN, Relaxed);
+    }
+    count.max(0)
 }
 
 extern "C" fn on_overflow(file: &File, character: usize, _: usize) -> isize {
@@ -163,6 +190,10 @@ pub extern "C" fn on_close(file: &File, _: usize, _: usize) -> isize {
     if flushed == 0 { closed } else { flushed }
 }
 
+pub fn may_take_writes() -> bool {
+    IS_ON.load(Relaxed) && TAKES_WRITES.load(Relaxed) && !is_confined()
+}
+
 fn control(command: u32) -> isize {
     // SAFETY: neither command has the kernel touch memory.
     unsafe { system::call(IOCTL, [STDOUT as usize, command as usize]) }
@@ -173,41 +204,51 @@ fn own() -> Option<&'static Own> {
     unsafe { AREA.load(Acquire).as_ref() }
 }
 
-fn offer(data: usize, size: usize) -> bool {
+/// Each piece is an address and a size. Returns their sum, if the node has them.
+pub fn offer(pieces: &[[usize; 2]], kind: Kind) -> Option<usize> {
     if !IS_ON.load(Relaxed) || is_confined() {
-        return false;
+        return None;
     }
-    let Some(own) = own().or_else(|| is_due().then(make_own)?) else { return false };
+    let own = own().or_else(|| is_due(kind).then(|| make_own(kind))?)?;
     // A thread that only prints can be cancelled nowhere but at its `write`.
     if let test @ 1.. = TEST_CANCEL.load(Relaxed) {
         // SAFETY: it has no arguments, and nothing here needs dropping.
         unsafe { transmute::<usize, extern "C" fn()>(test)() };
     }
     if own.is_busy.swap(true, Acquire) {
-        return false;
+        return None;
     }
     let is_attached = own.is_attached();
-    if !is_attached && is_due() {
-        own.ask_for_ring();
+    if !is_attached && is_due(kind) {
+        own.ask_for_ring(kind);
     }
-    let is_taken = is_attached && own.commit(data, size);
+    let taken = is_attached.then(|| own.commit(pieces, kind)).flatten();
     own.is_busy.store(false, Release);
-    is_taken
+    taken
 }
 
-fn is_due() -> bool {
-    STRICT_BLOCKS.fetch_add(1, Relaxed) >= PATIENCE.load(Relaxed)
+fn is_due(kind: Kind) -> bool {
+    let weight = match kind {
+        Kind::Block => WRITES_PER_BLOCK.cast_signed(),
+        Kind::Write { is_hurried: true } => 1,
+        Kind::Write { is_hurried: false } => -1,
+    };
+    let before = STRICT_WRITES.load(Relaxed);
+    STRICT_WRITES.store(before.saturating_add_signed(weight), Relaxed);
+    before >= PATIENCE.load(Relaxed) && weight > 0
 }
 
 fn put_off() {
-    STRICT_BLOCKS.store(0, Relaxed);
+    STRICT_WRITES.store(0, Relaxed);
     PATIENCE.store((2 * PATIENCE.load(Relaxed)).min(PATIENCE_MAX), Relaxed);
 }
 
 /// This is the first call that the program would not have made, and a sandbox that it has inherited has let the loader make it.
-fn may_have_ring() -> bool {
-    let answer = ask_warden(DESCRIPTOR, [0; 3]);
-    if answer != 0 && answer != -EAGAIN || size_limit::is_set() {
+fn may_have_ring(kind: Kind) -> bool {
+    let answer = ask_warden(DESCRIPTOR, [0, 0, (kind != Kind::Block).into()]);
+    if answer == -ENOTSUP {
+        TAKES_WRITES.store(false, Relaxed);
+    } else if answer != 0 && answer != -EAGAIN || size_limit::is_set() {
         IS_ON.store(false, Relaxed);
         return false;
     }
@@ -215,8 +256,8 @@ fn may_have_ring() -> bool {
 }
 
 #[cold]
-fn make_own() -> Option<&'static Own> {
-    if !may_have_ring() {
+fn make_own(kind: Kind) -> Option<&'static Own> {
+    if !may_have_ring(kind) {
         put_off();
         return None;
     }
@@ -236,34 +277,53 @@ fn make_own() -> Option<&'static Own> {
 
 /// Waits until every block of this process is saved. If one never will be, it says no and sets `errno`.
 pub fn barrier() -> bool {
+    own().is_none_or(|it| it.awaited_blocks.load(Relaxed) >= it.blocks.load(SeqCst))
+        || await_saved()
+}
+
+/// The same, even if another thread has already heard how those blocks have fared.
+pub fn await_saved() -> bool {
     let Some(own) = own() else { return true };
     let (blocks, head) = (own.blocks.load(SeqCst), own.head());
-    if own.awaited_blocks.load(Relaxed) >= blocks {
-        return true;
+    // The count is zero once this is no longer the memory that had the blocks.
+    let committed = || head.word.0.load(SeqCst) & COUNT;
+    let count = committed();
+    let is_pending = || head.done.0.load(SeqCst) < count.min(committed());
+    if !is_confined() {
+        let is_node_awake = || head.is_awake.0.load(Relaxed) != 0 && !is_confined();
+        strict_writes::stay_awake(is_pending, is_node_awake);
     }
-    // The count is zero if this is no longer the memory that had the blocks.
-    let count = head.word.0.load(SeqCst) & COUNT;
-    while is_confined() && head.done.0.load(SeqCst) < count {
+    while is_confined() && is_pending() {
         core::hint::spin_loop();
     }
     let is_done = count != 0 && head.done.0.load(SeqCst) >= count;
     let error = match head.has_failed.0.load(SeqCst) {
         0 if is_done || is_confined() => 0,
         _ if is_confined() => EIO,
-        // The descriptor has been closed or replaced since.
-        _ if !Statx::cached(STDOUT).is_stream() => 0,
-        _ => loop {
-            match -control(BARRIER) as i32 {
-                EINTR => {}
-                error => break error,
-            }
-        },
+        _ => sleep_in_barrier(),
     };
+    // Another thread has closed or replaced the descriptor, so only the head can tell.
+    while is_pending() && !is_confined() && !own.leads_to_stdout() {
+        // SAFETY: the kernel only reads the time.
+        unsafe { system::call(NANOSLEEP, [&raw const NAP as usize]) };
+    }
     own.awaited_blocks.fetch_max(blocks, Relaxed);
     if error != 0 {
         set_errno(error);
     }
     error == 0
+}
+
+/// Returns an error's number, or zero.
+fn sleep_in_barrier() -> i32 {
+    while Statx::cached(STDOUT).is_stream() {
+        match -control(BARRIER) as i32 {
+            EINTR => {}
+            EBADF | ENOTTY => break,
+            error => return error,
+        }
+    }
+    0
 }
 
 impl Own {
@@ -283,13 +343,13 @@ impl Own {
 
     /// Each attachment has new memory, so a copy that comes too late can spoil nothing. The node attaches it in its own time.
     #[cold]
-    fn ask_for_ring(&self) {
+    fn ask_for_ring(&self, kind: Kind) {
         put_off();
         // SAFETY: the area is ours.
         let map = |flags| unsafe {
             system::call(MMAP, [self.ring(), AREA_BYTES, READ_AND_WRITE, flags, usize::MAX, 0]) > 0
         };
-        if !may_have_ring() {
+        if !may_have_ring(kind) {
             return;
         }
         let device = Statx::cached(STDOUT).device();
@@ -303,35 +363,42 @@ impl Own {
         }
     }
 
-    fn commit(&self, data: usize, size: usize) -> bool {
+    /// No list of functions would see every way to replace a descriptor. This asks only the kernel.
+    fn leads_to_stdout(&self) -> bool {
+        !is_confined() && Statx::cached(STDOUT).device() == self.device.load(Relaxed)
+    }
+
+    fn commit(&self, pieces: &[[usize; 2]], kind: Kind) -> Option<usize> {
         let head = self.head();
-        let word = head.word.0.load(Acquire);
+        let size = pieces.iter().try_fold(0_usize, |sum, it| sum.checked_add(it[1]));
+        let (size, word) = (size.filter(|it| (1..=BYTES).contains(it))?, head.word.0.load(Acquire));
         let (start, end) = (word & COUNT, (word & COUNT) + size as u64);
-        // No list of functions would see every way to replace a descriptor. This asks only the kernel.
-        if word & OPEN == 0
-            || end > head.limit.0.load(Acquire)
-            || is_confined()
-            || Statx::cached(STDOUT).device() != self.device.load(Relaxed)
-        {
-            return false;
+        if word & OPEN == 0 || end > head.limit.0.load(Acquire) || !self.leads_to_stdout() {
+            return None;
         }
-        let (bytes, at) = ((self.ring() + HEAD_BYTES) as *mut u8, start as usize % BYTES);
-        let first = size.min(BYTES - at);
-        // SAFETY: stdio is about to write these, and both parts are inside the ring.
-        unsafe {
-            bytes.add(at).copy_from_nonoverlapping(data as *const u8, first);
-            bytes.copy_from_nonoverlapping((data + first) as *const u8, size - first);
+        let (bytes, mut at) = ((self.ring() + HEAD_BYTES) as *mut u8, start as usize % BYTES);
+        for &[data, size] in pieces {
+            let (first, rest) = (size.min(BYTES - at), size.min(BYTES).saturating_sub(BYTES - at));
+            // SAFETY: the program is about to write these, and both parts are inside the ring.
+            unsafe {
+                bytes.add(at).copy_from_nonoverlapping(data as *const u8, first);
+                bytes.copy_from_nonoverlapping((data + first) as *const u8, rest);
+            }
+            at = (at + size) % BYTES;
         }
-        if head.word.0.compare_exchange(word, word + size as u64, SeqCst, Relaxed).is_err() {
-            return false;
+        if kind != Kind::Block {
+            head.awaited.0.store(end, Relaxed);
         }
+        head.word.0.compare_exchange(word, word + size as u64, SeqCst, Relaxed).ok()?;
         self.blocks.fetch_add(1, SeqCst);
         if end >= PAID_BYTES {
             PATIENCE.store(PATIENCE_MIN, Relaxed);
         }
-        if head.wants_bell.0.load(SeqCst) != 0 && head.wants_bell.0.swap(0, SeqCst) != 0 {
+        // A write's barrier wakes the node too.
+        let wants_bell = kind == Kind::Block && head.wants_bell.0.load(SeqCst) != 0;
+        if wants_bell && head.wants_bell.0.swap(0, SeqCst) != 0 {
             control(BELL);
         }
-        true
+        Some(size)
     }
 }

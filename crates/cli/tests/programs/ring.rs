@@ -25,7 +25,11 @@ const WALKS: [Case; 4] = [
 /// It reads nothing until the writer's side has made the file `done`.
 const STALLED: &str = "{ until [ -e done ]; do sleep 0.02; done; cat >/dev/null; }";
 const RECORDS: usize = 100_000;
+const RECORD_BYTES: usize = 16;
+const PIECE_BYTES: usize = 96;
 const BLOCK_BYTES: usize = 4096;
+/// The calls that may go by a ring, and must wait there. See `emit` in `cases.c`.
+const WAYS: [&str; 4] = ["write", "writev", "fflush", "unbuffered"];
 
 #[derive(PartialEq)]
 struct Outcome {
@@ -195,6 +199,102 @@ fn a_kill_at_any_moment_leaves_the_blocks_that_a_pipe_would_have() {
     }
 }
 
+/// For the stage that starts like `writer`, whose reader is `wc`.
+fn returns_while_readers_node_is_paused(rig: &Rig, writer: &str) -> bool {
+    eventually("it has printed and flushed", || exists(rig, "ready"));
+    assert!(exists(rig, "ring"));
+    let readers = rig.stage("wc")["node"].clone();
+    assert_ne!(readers, rig.stage(writer)["node"]);
+    let node = rig.list("nodes").into_iter().find(|it| it["name"] == readers).unwrap();
+    let node = rustix::process::Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap();
+    rustix::process::kill_process(node, Signal::STOP).unwrap();
+    let state = || fs::read_to_string(format!("/proc/{}/stat", node.as_raw_pid())).unwrap();
+    eventually("the node has stopped", || state().contains(") T "));
+    rig.write("go", "");
+    eventually("its blocks are in the ring", || exists(rig, "printed"));
+    thread::sleep(Duration::from_millis(150));
+    let has_returned = exists(rig, "returned");
+    rustix::process::kill_process(node, Signal::CONT).unwrap();
+    has_returned
+}
+
+#[test]
+fn no_write_by_a_ring_returns_while_the_readers_node_is_paused() {
+    let rig = prepared(Rig::new());
+    for (way, how) in WAYS.map(|it| (it, "alone")).into_iter().chain([("write", "replaced")]) {
+        clean(&rig);
+        let job = rig.start("", &format!("WAY={way} ./cases saved {how} | wc -c"));
+        assert!(!returns_while_readers_node_is_paused(&rig, "WAY"), "{way} {how} has not waited");
+        let (piped, side) = (job.finish().expect(0, &[]), read(&rig, "side").len());
+        let all = piped.trim().parse::<usize>().unwrap() + side;
+        assert_eq!(all, number_in(&rig, "blocks") * PIECE_BYTES, "{way} {how}");
+    }
+}
+
+#[test]
+fn every_write_that_has_returned_outlives_the_writers_node() {
+    let rig = prepared(Rig::new());
+    let job = rig.start("", "WAY=write ./cases killed | cat >out");
+    eventually("it is far along", || read(&rig, "out").len() > 1000 * RECORD_BYTES);
+    let writers = rig.stage("WAY")["node"].clone();
+    assert!(rig.list("ps").iter().filter(|it| it["node"] == writers).count() == 1);
+    rig.signal_node(writers.as_str().unwrap(), Signal::KILL);
+    assert_eq!(job.finish().status, 125);
+    let returned = usize::from_ne_bytes(read(&rig, "count").try_into().unwrap());
+    let got = text(&read(&rig, "out"));
+    let records = |count| String::from_iter((0..count).map(|it| format!("{it:015}\n")));
+    assert!(
+        got == records(returned) || got == records(returned + 1),
+        "{} of {returned}",
+        got.len()
+    );
+}
+
+#[test]
+fn writes_by_a_ring_meet_signals_full_pipes_and_each_other_as_under_bash() {
+    let rig = prepared(Rig::new());
+    for line in [
+        format!("WAY=write ./cases alarm | {STALLED}"),
+        format!("WAY=write ./cases nonblocking | {STALLED}"),
+        "WAY=write ./cases epipe | head -c 10000 | wc -c".into(),
+        "WAY=fflush ./cases epipe | head -c 10000 | wc -c".into(),
+        "WAY=write ./cases careless 100000000 | head -c 10000 | wc -c".into(),
+        "WAY=write ./cases sandbox raw_during | cksum".into(),
+    ] {
+        assert_as_under_bash(&rig, (&line, "{}"));
+    }
+    for (way, writer, count) in
+        [("writev", "threads", 4), ("write", "handler", 1), ("fflush", "forks", 5)]
+    {
+        let line = format!("WAY={way} ./cases {writer} | cat");
+        assert_eq!(count_records(&rig, (&line, "{}")), vec![RECORDS / 100; count], "{line}");
+    }
+}
+
+/// Expected to fail, with or without a ring: such writes fill the window by their overhead, with under 64 KiB unread.
+#[test]
+#[should_panic(expected = "it waits for its reader")]
+fn tiny_nonblocking_writes_are_refused_once_the_stream_is_full() {
+    let rig = prepared(Rig::new());
+    let _job = rig.start("", &format!("./cases tiny | {STALLED}"));
+    eventually("it is far along", || exists(&rig, "ready"));
+    let is_in_a_write = || rig.calls("./cases tiny").iter().any(|it| it.starts_with("1 "));
+    eventually("it has been refused, or waits", || exists(&rig, "done") || is_in_a_write());
+    thread::sleep(Duration::from_millis(300));
+    assert!(exists(&rig, "done"), "it waits for its reader");
+}
+
+/// Each writer's must be whole and in order.
+fn count_records(rig: &Rig, case: Case) -> Vec<usize> {
+    let (ours, mut counts) = (under_run(rig, "", case), BTreeMap::new());
+    for record in text(&ours.stdout).lines().filter(|&it| it != "handler--------") {
+        let next = counts.entry(record[..1].to_owned()).or_insert(0);
+        assert_eq!(record[1..], format!("{next:014}"), "{case:?}");
+        *next += 1;
+    }
+    Vec::from_iter(counts.into_values())
+}
+
 #[test]
 fn no_flush_close_or_exit_returns_while_the_readers_node_is_paused() {
     let rig = prepared(Rig::new());
@@ -204,21 +304,7 @@ fn no_flush_close_or_exit_returns_while_the_readers_node_is_paused() {
     for how in ways.split_whitespace().filter(|it| closes_wait() || !is_a_close(it)) {
         clean(&rig);
         let job = rig.start("", &format!("./cases barrier {how} | wc -c"));
-        eventually("it has printed and flushed", || exists(&rig, "ready"));
-        let readers = rig.stage("wc")["node"].clone();
-        assert_ne!(readers, rig.stage("./cases")["node"]);
-        let node = rig.list("nodes").into_iter().find(|it| it["name"] == readers).unwrap();
-        let node = rustix::process::Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap();
-        rustix::process::kill_process(node, Signal::STOP).unwrap();
-        let state = || fs::read_to_string(format!("/proc/{}/stat", node.as_raw_pid())).unwrap();
-        eventually("the node has stopped", || state().contains(") T "));
-        rig.write("go", "");
-        assert!(exists(&rig, "ring"));
-        eventually("its blocks are in the ring", || exists(&rig, "printed"));
-        thread::sleep(Duration::from_millis(150));
-        let has_returned = exists(&rig, "returned");
-        rustix::process::kill_process(node, Signal::CONT).unwrap();
-        assert!(!has_returned, "{how} has returned with unsaved bytes");
+        assert!(!returns_while_readers_node_is_paused(&rig, "./cases"), "{how} has not waited");
         let bytes = number_in(&rig, "blocks") * BLOCK_BYTES + usize::from(how == "write");
         assert_eq!(job.finish().expect(0, &[]), format!("{bytes}\n"), "{how}");
     }
@@ -247,13 +333,7 @@ fn concurrent_writers_records_are_whole_and_in_order() {
         [("./cases threads", 4), ("./cases handler", 1), ("./cases forks", 5), (processes, 3)];
     for (writer, count) in writers {
         for case in [(&*format!("{writer} | cat"), "{}"), (writer, "{} >out; cat out")] {
-            let (ours, mut counts) = (under_run(&rig, "", case), BTreeMap::new());
-            for record in text(&ours.stdout).lines().filter(|&it| it != "handler--------") {
-                let next = counts.entry(record[..1].to_owned()).or_insert(0);
-                assert_eq!(record[1..], format!("{next:014}"), "{case:?}");
-                *next += 1;
-            }
-            assert_eq!(Vec::from_iter(counts.into_values()), vec![RECORDS; count], "{case:?}");
+            assert_eq!(count_records(&rig, case), vec![RECORDS; count], "{case:?}");
         }
     }
 }
@@ -306,7 +386,8 @@ fn blocks_go_by_a_ring_just_where_that_is_exact() {
         ("", "true | ./cases has_ring", "{} >>out", to_file),
         ("", "./cases has_ring", "{} | cat >/dev/null", "strict"),
         ("--stdout-fifo f", "./cases has_ring", &fifo, "strict"),
-        ("", "stdbuf -o0 ./cases has_ring | cat >/dev/null", "{}", "strict"),
+        ("", "WAY=write ./cases has_ring | cat >/dev/null", "{}", "ring"),
+        ("", "WAY=write ./cases has_ring", "{} >out", "strict"),
     ] {
         let ours = under_run(&rig, flags, (line, caller));
         assert_eq!(text(&ours.stderr), format!("{way}\n"), "{flags} {line}, in {caller}");

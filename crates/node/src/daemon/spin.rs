@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 
+use crate::host::Host;
+
 /// A program that was heard this recently is in the middle of an exchange.
 const EXCHANGE: Duration = Duration::from_millis(2);
 /// A yield that takes this long has let another task run.
@@ -33,30 +35,44 @@ impl Spin {
         self.exchange_until = Some(Instant::now() + EXCHANGE);
     }
 
-    /// As `Poll::poll`.
+    /// As `Poll::poll`, but news at one of the host's lookouts ends it too.
     pub fn wait(
         &mut self,
         poll: &mut Poll,
         events: &mut Events,
+        host: &mut Host,
         timeout: Option<Duration>,
     ) -> io::Result<()> {
-        let Some(exchange_until) = self.exchange_until else { return poll.poll(events, timeout) };
+        let sleep = |poll: &mut Poll, events: &mut Events, host: &mut Host| {
+            poll.poll(events, if host.leave_lookouts() { Some(Duration::ZERO) } else { timeout })
+        };
+        let Some(exchange_until) = self.exchange_until else { return sleep(poll, events, host) };
         let began = Instant::now();
         if began > exchange_until {
             self.exchange_until = None;
         }
         let worthwhile = self.usual_wait < self.most && self.respite_until <= began;
-        if !(worthwhile && self.spin(poll, events, began)?) {
-            poll.poll(events, timeout)?;
+        if !(worthwhile && self.spin(poll, events, host, began)?) {
+            sleep(poll, events, host)?;
         }
         self.usual_wait = (3 * self.usual_wait + began.elapsed().min(2 * self.most)) / 4;
         Ok(())
     }
 
     /// Says whether an event came.
-    fn spin(&mut self, poll: &mut Poll, events: &mut Events, began: Instant) -> io::Result<bool> {
+    fn spin(
+        &mut self,
+        poll: &mut Poll,
+        events: &mut Events,
+        host: &mut Host,
+        began: Instant,
+    ) -> io::Result<bool> {
         loop {
             poll.poll(events, Some(Duration::ZERO))?;
+            if host.look_out() {
+                self.on_program_heard();
+                return Ok(true);
+            }
             let now = Instant::now();
             if !events.is_empty() || now - began >= self.most {
                 return Ok(!events.is_empty());

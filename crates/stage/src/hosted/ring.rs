@@ -1,4 +1,4 @@
-//! The blocks that stdio has left for this node in a ring, on their way into standard output's stream.
+//! The blocks that stdio has left for this node in a ring, and the writes that wait there, on their way into standard output's stream.
 //!
 //! The ring takes only what the stream has reserved room for. So emptying it never waits for a reader, and whatever
 //! must come after its blocks can simply wait. All back-pressure is on real writes, which know of signals and `EAGAIN`.
@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::time::Instant;
 
 use bytes::Bytes;
 use driftline_core::{CallError, CallId, Descriptor, Interest, Reply, Request};
@@ -19,12 +20,16 @@ use super::turn::Turn;
 use super::watch::Watch;
 use crate::protocol::copying::{Fate, Label};
 use crate::protocol::leash::Cause;
-use crate::supervisor::preload::layout::ring::{BLOCK_BYTES_MIN, BYTES};
+use crate::supervisor::preload::layout::ring::BYTES;
 
 /// Its place among the plan's ports.
 pub(super) const STDOUT: usize = 1;
-/// Each write costs a little more than its bytes, and the smallest block may be a batch by itself.
-const OVERHEAD_SHARE: u64 = BLOCK_BYTES_MIN as u64 / 128;
+/// A batch costs the stream at most so much more than its bytes.
+const OVERHEAD_BYTES: u64 = 256;
+/// One part in this many of the reserved room is kept for those costs, and the credit is renewed once batches have cost as much.
+const RENEWAL_SHARE: u64 = 16;
+/// More is kept for the batches that are committed before a renewal shows.
+const SLACK_BYTES: u64 = 8 * OVERHEAD_BYTES;
 
 /// Each count is of all the bytes that have ever come this way.
 #[derive(Default, Serialize, Deserialize)]
@@ -62,12 +67,16 @@ struct Live {
     credit: Option<u64>,
     /// The stream may have more room than `credit` says.
     is_credit_old: bool,
+    /// What batches may yet cost before it counts as old.
+    cost_left: u64,
     /// `ample` has ended since the last real write.
     is_ample: bool,
     /// Each waits until so much is done.
     barriers: Vec<(Caller, Barrier, u64)>,
     /// No ring is attached from the start of a move until that is called off.
     is_moving: bool,
+    /// When the last batch was sent and its size, if a write waits for that.
+    awaited: Option<(Instant, usize)>,
 }
 
 impl Ring {
@@ -132,6 +141,11 @@ impl Ring {
         self.live.memory.as_ref().is_some_and(|it| !it.is_detached)
     }
 
+    /// Says once when a write that waited here was sent, and its size.
+    pub fn take_ended_write(&mut self) -> Option<(Instant, usize)> {
+        self.live.awaited.take_if(|_| self.batch.is_none())
+    }
+
     pub fn take_error(&mut self) -> Option<u8> {
         self.error.take()
     }
@@ -165,7 +179,8 @@ impl Ring {
 
     pub fn on_broken(&mut self) {
         self.detach();
-        self.has_dropped |= !self.is_done();
+        // A batch in flight may yet turn out to have been saved.
+        self.has_dropped |= !self.uncopied.is_empty() || self.batch.is_none() && !self.is_done();
         self.uncopied.clear();
         if self.batch.is_none() {
             (self.backlog, self.saved) = (Vec::new(), self.taken);
@@ -190,15 +205,18 @@ impl Ring {
             return Ok(0);
         }
         if let Some((_, sent)) = self.reserving.take_if(|it| it.0 == call) {
-            if let (Some(sent), Ok(Reply::Reserved(room))) = (sent, result) {
-                let credit = sent + u64::from(room) - u64::from(room) / OVERHEAD_SHARE;
-                self.live.credit = self.live.credit.max(Some(credit));
-            }
+            let room = if let Ok(Reply::Reserved(room)) = result { room.into() } else { 0 };
+            self.live.cost_left = room / RENEWAL_SHARE;
+            let credit = sent.map(|it| it + room.saturating_sub(self.live.cost_left + SLACK_BYTES));
+            self.live.credit = credit.or(self.live.credit);
             return Ok(0);
         }
         let Some((_, data)) = self.batch.take() else { return Ok(0) };
         if let Ok(Reply::Saved { .. }) = result {
-            (self.saved, self.live.is_credit_old) = (self.saved + data.len() as u64, true);
+            self.saved += data.len() as u64;
+            self.live.cost_left =
+                self.live.cost_left.saturating_sub(data.len() as u64 + OVERHEAD_BYTES);
+            self.live.is_credit_old |= self.live.cost_left == 0;
             return Ok(data.len());
         }
         self.uncopied.pop_back();
@@ -232,13 +250,7 @@ impl Ring {
         may_open: bool,
     ) {
         self.take(|it| if may_open { it.look() } else { it.close(false) });
-        if turn.may_call && self.batch.is_none() {
-            self.live.memory.iter().for_each(|it| it.want_bell(self.taken == self.saved));
-            // A commit that has missed that store is seen here.
-            if self.look() > self.saved {
-                self.send(turn, to, label);
-            }
-        }
+        self.send_or_await(turn, to, label);
         let (done, has_failed) = (self.done(), self.has_dropped || self.refused_bytes > 0);
         self.live.memory.iter().for_each(|it| it.show(done, has_failed));
         if !self.is_attached() && self.is_done() {
@@ -254,10 +266,16 @@ impl Ring {
         {
             memory.open_up_to(credit);
             // It may have been attached in this turn, and nothing else would make the node look again.
-            memory.want_bell(self.batch.is_none());
-            if self.batch.is_none() && turn.may_call && self.look() > self.saved {
-                self.send(turn, to, label);
-            }
+            self.send_or_await(turn, to, label);
+        }
+    }
+
+    fn send_or_await(&mut self, turn: &mut Turn, to: Descriptor, label: &mut Option<Label>) {
+        let may_send = turn.may_call && self.batch.is_none();
+        self.live.memory.iter().for_each(|it| it.await_commit(turn.cx, may_send));
+        // A commit that came just before that is seen here.
+        if may_send && self.look() > self.saved {
+            self.send(turn, to, label);
         }
     }
 
@@ -286,7 +304,8 @@ impl Ring {
         let start = all.len();
         all.append(&mut self.backlog);
         if let Some(memory) = &mut self.live.memory {
-            memory.want_bell(false);
+            memory.await_commit(turn.cx, false);
+            self.live.awaited = memory.is_awaited(self.taken).then(|| (Instant::now(), size));
             memory.collect(self.taken, &mut all);
         }
         let data = Bytes::from(all);

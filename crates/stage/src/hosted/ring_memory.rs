@@ -1,15 +1,19 @@
 //! The node's view of the memory of one ring. A program that writes nonsense there spoils only its own output.
 
+use std::cell::Cell;
 use std::os::fd::OwnedFd;
+use std::rc::Rc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use driftline_node::program::{Context, Lookout};
 use memmap2::{MmapOptions, MmapRaw};
 
+use super::turn::COMMITTED;
 use crate::supervisor::preload::layout::ring::*;
 
 /// Its counts are of the bytes that all of the stage's rings have had.
 pub(super) struct RingMemory {
-    area: MmapRaw,
+    area: Rc<Area>,
     /// The thread that has asked for it.
     pub owner: i32,
     /// The count at which it began.
@@ -20,9 +24,41 @@ pub(super) struct RingMemory {
     pub is_detached: bool,
 }
 
+struct Area {
+    map: MmapRaw,
+    /// The daemon has it among its lookouts.
+    is_watched: Cell<bool>,
+    /// Any other count in its head is news. There is none while a receipt will bring the node back anyway.
+    seen: Cell<Option<u64>>,
+}
+
+impl Area {
+    fn head(&self) -> &Head {
+        // SAFETY: the memory cannot shrink, and any bits are a `Head`.
+        unsafe { &*self.map.as_ptr().cast() }
+    }
+
+    fn count(&self) -> u64 {
+        self.head().word.0.load(SeqCst) & COUNT
+    }
+}
+
+impl Lookout for Area {
+    fn take_news(&self) -> bool {
+        self.seen.get().is_some_and(|it| it != self.count()) && self.seen.take().is_some()
+    }
+
+    fn leave(&self) {
+        self.is_watched.set(false);
+        self.head().is_awake.0.store(0, SeqCst);
+        self.head().wants_bell.0.store(self.seen.get().is_some().into(), SeqCst);
+    }
+}
+
 impl RingMemory {
     pub fn map(file: &OwnedFd, owner: i32) -> Option<Self> {
-        let area = MmapOptions::new().len(AREA_BYTES).map_raw(file).ok()?;
+        let map = MmapOptions::new().len(AREA_BYTES).map_raw(file).ok()?;
+        let area = Rc::new(Area { map, is_watched: Cell::new(false), seen: Cell::new(None) });
         Some(Self { area, owner, base: 0, collected: 0, is_open: false, is_detached: false })
     }
 
@@ -52,8 +88,19 @@ impl RingMemory {
         }
     }
 
-    pub fn want_bell(&self, is_wanted: bool) {
-        self.head().wants_bell.0.store(is_wanted.into(), SeqCst);
+    /// Whether any commit that comes after this is to bring the stage a turn.
+    pub fn await_commit(&self, cx: &mut Context, is_wanted: bool) {
+        self.area.seen.set(is_wanted.then(|| self.area.count()));
+        if !self.area.is_watched.replace(true) {
+            self.head().wants_bell.0.store(0, SeqCst);
+            self.head().is_awake.0.store(1, SeqCst);
+            cx.look_out(COMMITTED, Rc::<Area>::downgrade(&self.area));
+        }
+    }
+
+    /// Whether a write that waits has ended at this count.
+    pub fn is_awaited(&self, count: u64) -> bool {
+        self.head().awaited.0.load(SeqCst) == count.wrapping_sub(self.base)
     }
 
     pub fn show(&self, done: u64, has_failed: bool) {
@@ -70,7 +117,7 @@ impl RingMemory {
         into.reserve(size);
         // SAFETY: both parts are inside the ring, and there is room for them.
         unsafe {
-            let (from, to) = (self.area.as_ptr().add(HEAD_BYTES), into.as_mut_ptr_range().end);
+            let (from, to) = (self.area.map.as_ptr().add(HEAD_BYTES), into.as_mut_ptr_range().end);
             to.copy_from_nonoverlapping(from.add(at), first);
             to.add(first).copy_from_nonoverlapping(from, size - first);
             into.set_len(into.len() + size);
@@ -83,7 +130,6 @@ impl RingMemory {
     }
 
     fn head(&self) -> &Head {
-        // SAFETY: the memory cannot shrink, and any bits are a `Head`.
-        unsafe { &*self.area.as_ptr().cast() }
+        self.area.head()
     }
 }

@@ -28,7 +28,7 @@ const NAME: &str = "/dev/zero";
 const DATA_BYTES_MAX: u64 = 1 << 20;
 
 pub(crate) struct Rings {
-    are_allowed: bool,
+    allowed: RingUse,
     /// Some process may have the memory of one.
     may_exist: bool,
     /// None is given until this attempt to move has been called off.
@@ -37,7 +37,7 @@ pub(crate) struct Rings {
 
 impl Rings {
     pub fn new(plan: &Plan) -> Self {
-        Self { are_allowed: plan.ring != RingUse::Never, may_exist: false, closed_for: 0 }
+        Self { allowed: plan.ring, may_exist: false, closed_for: 0 }
     }
 }
 
@@ -49,13 +49,18 @@ pub(super) fn includes(call: &Call) -> bool {
 impl Warden {
     /// Returns the answer, as `Listener::answer` takes it.
     pub(super) fn on_ring_call(&mut self, call: &Call) -> io::Result<Option<io::Result<()>>> {
-        let ([_, address, device, ..], thread) = (call.arguments, call.thread);
+        let ([_, address, device, is_for_writes, ..], thread) = (call.arguments, call.thread);
         let refuse = |error: Errno| Ok(Some(Err(error.into())));
         if call.number != libc::SYS_close {
             mark_confined(thread);
             return Ok(None);
-        } else if !self.rings.are_allowed || filter::is_sandboxed(&thread.text("status")) {
+        } else if self.rings.allowed == RingUse::Never
+            || filter::is_sandboxed(&thread.text("status"))
+        {
             return refuse(Errno::PERM);
+        } else if is_for_writes != 0 && self.rings.allowed != RingUse::Always {
+            // A file may take part of a write, and only a real one can return that count.
+            return refuse(Errno::NOTSUP);
         } else if self.rings.closed_for > self.called_off {
             return refuse(Errno::AGAIN);
         }

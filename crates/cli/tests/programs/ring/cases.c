@@ -14,6 +14,7 @@
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
 #include <wchar.h>
@@ -33,9 +34,20 @@ static void touch(char *name) { mknod(name, S_IFREG | 0600, 0); }
 static void await(char *name) { while (access(name, F_OK)) usleep(1000); }
 static void nothing(int signal) {}
 static void mark(int signal) { int error = errno; write(1, "handler--------\n", 16); errno = error; }
-static void *records(void *name) { for (int i = 0; i < RECORDS; i++) printf("%c%014d\n", (int)(long)name, i); return 0; }
+
+// With $WAY, each piece of output is a call that must return only once it is saved. Such a program prints less.
+static char *way;
+static int emit(char *bytes, int size) {
+    if (!way) return fwrite(bytes, 1, size, stdout) == size;
+    if (!strcmp(way, "write")) return write(1, bytes, size) == size;
+    if (!strcmp(way, "writev")) return writev(1, (struct iovec[]){{bytes, 5}, {0, 0}, {bytes + 5, size - 5}}, 3) == size;
+    return fwrite(bytes, 1, size, stdout) == size && (!strcmp(way, "unbuffered") || !fflush(stdout));
+}
+static int record(long name, long number) { char it[32]; return emit(it, sprintf(it, "%c%014ld\n", (int)name, number)); }
+static void *records(void *name) { for (int i = 0; i < (way ? RECORDS / 100 : RECORDS); i++) record((long)name, i); return 0; }
+static void *replace_stdout(void *unused) { usleep(1000), dup2(creat("side", 0600), 1); return 0; }
 static void *chatter(void *unused) { for (;;) { puts("line"); for (volatile int i = 0; i < 300; i++); } }
-static int put(void) { return fwrite(block, 1, sizeof block, stdout) == sizeof block; }
+static int put(void) { return emit(block, way ? 96 : sizeof block); }
 static void complain(void) { fprintf(stderr, "%s\n", strerror(errno)), touch("done"), _exit(0); }
 
 static long writes(void) {
@@ -50,7 +62,7 @@ static long blocks;
 static int find_ring(int tries) {
     for (int i = 0, in_a_row = 0; i < tries; i++) {
         long before = writes();
-        put(), blocks++, usleep(100);
+        put(), blocks++, way || usleep(100);
         in_a_row = writes() == before ? in_a_row + 1 : 0;
         if (in_a_row == 8) return 1;
     }
@@ -70,13 +82,15 @@ static void confine(int is_raw, int is_strict) {
 
 int main(int count, char **words) {
     memset(block, 'x', sizeof block);
+    if ((way = getenv("WAY")) && !strcmp(way, "unbuffered")) setbuf(stdout, 0);
     CASE("killed") {
         // The count is of records that `printf` has taken. A pipe has all whole blocks of them but perhaps the last.
         int file = open("count", O_RDWR | O_CREAT | O_TRUNC, 0600);
         ftruncate(file, 8);
         volatile long *made = mmap(0, 8, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
         int worker = fork();
-        while (!worker) printf("%015ld\n", *made), ++*made;
+        while (!worker) if (record('0', *made)) ++*made;
+        if (count < 3) wait(0);
         usleep(atoi(words[2])), kill(worker, SIGKILL), wait(0);
         write(1, "end------------\n", 16);
     }
@@ -105,7 +119,14 @@ int main(int count, char **words) {
         HOW("sandbox") confine(1, 0), fflush(stdout);
         touch("returned"), raw(SYS_exit_group, 0, 0, 0);
     }
-    CASE("has_ring") fputs(find_ring(500) ? "ring\n" : "strict\n", stderr);
+    CASE("saved") {
+        pthread_t other;
+        if (find_ring(5000)) touch("ring");
+        dprintf(creat("blocks", 0600), "%ld", blocks + 1), touch("ready"), await("go"), touch("printed");
+        HOW("replaced") pthread_create(&other, 0, replace_stdout, 0), signal(SIGALRM, nothing), ualarm(20000, 20000);
+        put(), touch("returned");
+    }
+    CASE("has_ring") fputs(find_ring(way ? 1000 : 500) ? "ring\n" : "strict\n", stderr);
     CASE("ring_after_moves") {
         for (char name[] = "0"; *name < '4'; ++*name) {
             fprintf(stderr, "%s %s\n", find_ring(5000) ? "ring" : "strict", name);
@@ -123,9 +144,18 @@ int main(int count, char **words) {
         while (put()) {}
         complain();
     }
+    CASE("tiny") {
+        // The first write fills the reader's kernel pipe, and the others then fill the stream.
+        static char first[256 << 10];
+        write(1, first, sizeof first), fcntl(1, F_SETFL, O_NONBLOCK);
+        for (int i = 0; i < 1000;) i += write(1, block, 4) == 4;
+        touch("ready");
+        while (write(1, block, 4) == 4) {}
+        complain();
+    }
     CASE("epipe") {
         signal(SIGPIPE, SIG_IGN);
-        while (puts("line") != EOF) {}
+        while (way ? put() : puts("line") != EOF) {}
         complain();
     }
     CASE("cancel") {

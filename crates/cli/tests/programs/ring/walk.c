@@ -9,6 +9,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -30,12 +31,19 @@ static long raw(long call, long one, long two) {
 static void piece(unsigned size, FILE *to) { fwrite(text + draw(4096), 1, size, to); }
 
 static void *burst(void *unused) {
-    switch (draw(5)) {
+    switch (draw(7)) {
     case 0: for (int i = draw(20000); i--;) printf("%lu\n", serial++); break;
     case 1: for (int i = draw(90000); i--;) putchar('a' + serial++ % 26); break;
     case 2: for (int i = draw(40); i--;) piece(4096 * (1 + draw(4)), stdout); break;
     case 3: piece(draw(draw(8) ? 70000 : 1500000), stdout); break;
     case 4: for (int i = draw(3000); i--;) piece(draw(200), stdout); break;
+    case 5: for (int i = draw(60); i--;) printf("%lu\n", serial++), fflush(stdout); break;
+    case 6:
+        for (int i = draw(60); i--;) {
+            char *from = text + draw(4096);
+            unsigned size = draw(draw(30) ? 9000 : 400000), cut = draw(size + 1);
+            if (draw(2)) write(1, from, size); else writev(1, (struct iovec[]){{from + cut, size - cut}, {from, cut}}, 2);
+        }
     }
     return 0;
 }
