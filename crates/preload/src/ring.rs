@@ -7,7 +7,7 @@
 
 use core::ffi::{CStr, c_char};
 use core::mem::transmute;
-use core::ptr::null_mut;
+use core::ptr::{copy_nonoverlapping, null_mut};
 use core::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use core::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64, AtomicUsize};
 
@@ -29,7 +29,6 @@ const SHARED_FIXED: usize = 0x31;
 const PRIVATE: usize = 0x22;
 const PRIVATE_FIXED: usize = 0x32;
 const WIPE_ON_FORK: usize = 18;
-const NANOSLEEP: usize = 35;
 const EIO: i32 = 5;
 const EBADF: i32 = 9;
 const ENOTTY: i32 = 25;
@@ -56,9 +55,9 @@ static WRITE: Hook = Hook::new(15, "_IO_file_write");
 static STAT: Hook = Hook::new(18, "_IO_file_stat");
 pub static CLOSE: Hook = Hook::new(17, "_IO_file_close");
 
-static NAP: system::Time = [0, 100_000];
 static IS_ON: AtomicBool = AtomicBool::new(false);
-static TAKES_WRITES: AtomicBool = AtomicBool::new(true);
+/// glibc's flag that the process has never had a second thread. It is null if no write may go by the ring.
+static IS_ALONE: AtomicPtr<AtomicBool> = AtomicPtr::new(null_mut());
 /// A page for `Own`, and then the ring.
 static AREA: AtomicPtr<Own> = AtomicPtr::new(null_mut());
 static PATIENCE: AtomicU32 = AtomicU32::new(PATIENCE_MIN);
@@ -70,7 +69,7 @@ static TEST_CANCEL: AtomicUsize = AtomicUsize::new(0);
 static SENTINEL: File = File([const { AtomicUsize::new(0) }; _]);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Kind {
+enum Kind {
     Block,
     /// Its caller waits until it is saved. One that `is_hurried` counts towards asking for a ring, and any other against.
     Write {
@@ -122,6 +121,9 @@ pub fn install() -> Option<()> {
         *link = &raw const SENTINEL as usize;
         transmute::<usize, extern "C" fn()>(unlock)();
     }
+    // The program may have its own copy, and then that is the one which glibc keeps up to date.
+    let is_alone = symbols::objects().find_map(|it| it.find(b"__libc_single_threaded"));
+    IS_ALONE.store(is_alone.unwrap_or(0) as *mut AtomicBool, Relaxed);
     IS_ON.store(true, Relaxed);
     Some(())
 }
@@ -136,7 +138,7 @@ impl File {
         self.has_stdouts_number()
             && self.word(FLAGS) & (UNBUFFERED | LINE_BUFFERED) == 0
             && (BLOCK_BYTES_MIN..=BYTES).contains(&size)
-            && offer(&[[data, size]], Kind::Block).is_some()
+            && with_ring(Kind::Block, |own| own.commit(&[[data, size]], Kind::Block)).is_some()
     }
 
     /// For the `result` of a flush.
@@ -190,8 +192,11 @@ pub extern "C" fn on_close(file: &File, _: usize, _: usize) -> isize {
     if flushed == 0 { closed } else { flushed }
 }
 
+/// A write's barrier needs descriptor 1, which another thread could replace at any time.
 pub fn may_take_writes() -> bool {
-    IS_ON.load(Relaxed) && TAKES_WRITES.load(Relaxed) && !is_confined()
+    // SAFETY: neither glibc nor the program is ever unmapped.
+    let is_alone = unsafe { IS_ALONE.load(Relaxed).as_ref() }.is_some_and(|it| it.load(Relaxed));
+    is_alone && IS_ON.load(Relaxed) && !is_confined()
 }
 
 fn control(command: u32) -> isize {
@@ -204,8 +209,18 @@ fn own() -> Option<&'static Own> {
     unsafe { AREA.load(Acquire).as_ref() }
 }
 
-/// Each piece is an address and a size. Returns their sum, if the node has them.
-pub fn offer(pieces: &[[usize; 2]], kind: Kind) -> Option<usize> {
+/// Returns as `writev` does, unless a real one must be made. Each piece is an address and a size.
+pub fn write(pieces: &[[usize; 2]], is_hurried: bool) -> Option<isize> {
+    let kind = Kind::Write { is_hurried };
+    with_ring(kind, |_| Some(()))?;
+    // A handler could replace descriptor 1 too, or never return.
+    strict_writes::without_signals(|| {
+        let size = with_ring(kind, |own| own.commit(pieces, kind))?;
+        Some(if barrier() { size.cast_signed() } else { -1 })
+    })
+}
+
+fn with_ring<T>(kind: Kind, work: impl FnOnce(&Own) -> Option<T>) -> Option<T> {
     if !IS_ON.load(Relaxed) || is_confined() {
         return None;
     }
@@ -222,7 +237,7 @@ pub fn offer(pieces: &[[usize; 2]], kind: Kind) -> Option<usize> {
     if !is_attached && is_due(kind) {
         own.ask_for_ring(kind);
     }
-    let taken = is_attached.then(|| own.commit(pieces, kind)).flatten();
+    let taken = is_attached.then(|| work(own)).flatten();
     own.is_busy.store(false, Release);
     taken
 }
@@ -247,7 +262,7 @@ fn put_off() {
 fn may_have_ring(kind: Kind) -> bool {
     let answer = ask_warden(DESCRIPTOR, [0, 0, (kind != Kind::Block).into()]);
     if answer == -ENOTSUP {
-        TAKES_WRITES.store(false, Relaxed);
+        IS_ALONE.store(null_mut(), Relaxed);
     } else if answer != 0 && answer != -EAGAIN || size_limit::is_set() {
         IS_ON.store(false, Relaxed);
         return false;
@@ -277,14 +292,11 @@ fn make_own(kind: Kind) -> Option<&'static Own> {
 
 /// Waits until every block of this process is saved. If one never will be, it says no and sets `errno`.
 pub fn barrier() -> bool {
-    own().is_none_or(|it| it.awaited_blocks.load(Relaxed) >= it.blocks.load(SeqCst))
-        || await_saved()
-}
-
-/// The same, even if another thread has already heard how those blocks have fared.
-pub fn await_saved() -> bool {
     let Some(own) = own() else { return true };
     let (blocks, head) = (own.blocks.load(SeqCst), own.head());
+    if own.awaited_blocks.load(Relaxed) >= blocks {
+        return true;
+    }
     // The count is zero once this is no longer the memory that had the blocks.
     let committed = || head.word.0.load(SeqCst) & COUNT;
     let count = committed();
@@ -302,11 +314,6 @@ pub fn await_saved() -> bool {
         _ if is_confined() => EIO,
         _ => sleep_in_barrier(),
     };
-    // Another thread has closed or replaced the descriptor, so only the head can tell.
-    while is_pending() && !is_confined() && !own.leads_to_stdout() {
-        // SAFETY: the kernel only reads the time.
-        unsafe { system::call(NANOSLEEP, [&raw const NAP as usize]) };
-    }
     own.awaited_blocks.fetch_max(blocks, Relaxed);
     if error != 0 {
         set_errno(error);
@@ -370,24 +377,27 @@ impl Own {
 
     fn commit(&self, pieces: &[[usize; 2]], kind: Kind) -> Option<usize> {
         let head = self.head();
-        let size = pieces.iter().try_fold(0_usize, |sum, it| sum.checked_add(it[1]));
-        let (size, word) = (size.filter(|it| (1..=BYTES).contains(it))?, head.word.0.load(Acquire));
-        let (start, end) = (word & COUNT, (word & COUNT) + size as u64);
-        if word & OPEN == 0 || end > head.limit.0.load(Acquire) || !self.leads_to_stdout() {
+        let word = head.word.0.load(Acquire);
+        if word & OPEN == 0 || !self.leads_to_stdout() {
             return None;
         }
-        let (bytes, mut at) = ((self.ring() + HEAD_BYTES) as *mut u8, start as usize % BYTES);
-        for &[data, size] in pieces {
-            let (first, rest) = (size.min(BYTES - at), size.min(BYTES).saturating_sub(BYTES - at));
-            // SAFETY: the program is about to write these, and both parts are inside the ring.
-            unsafe {
-                bytes.add(at).copy_from_nonoverlapping(data as *const u8, first);
-                bytes.copy_from_nonoverlapping((data + first) as *const u8, rest);
+        (kind == Kind::Block || strict_writes::is_readable(pieces)).then_some(())?;
+        let size = pieces.iter().try_fold(0_usize, |sum, it| sum.checked_add(it[1]));
+        let size = size.filter(|it| (1..=BYTES).contains(it))?;
+        let (start, end) = (word & COUNT, (word & COUNT) + size as u64);
+        (end <= head.limit.0.load(Acquire)).then_some(())?;
+        let (bytes, at) = (self.ring() + HEAD_BYTES, start as usize % BYTES);
+        let first = size.min(BYTES - at);
+        // SAFETY: stdio is about to write a block, and both parts are inside the ring.
+        unsafe {
+            if let (Kind::Block, &[[data, _]]) = (kind, pieces) {
+                copy_nonoverlapping(data as *const u8, (bytes + at) as *mut u8, first);
+                copy_nonoverlapping((data + first) as *const u8, bytes as *mut u8, size - first);
+            } else {
+                let parts = [[bytes + at, first], [bytes, size - first]];
+                (strict_writes::copy(pieces, &parts) == size.cast_signed()).then_some(())?;
+                head.awaited.0.store(end, Relaxed);
             }
-            at = (at + size) % BYTES;
-        }
-        if kind != Kind::Block {
-            head.awaited.0.store(end, Relaxed);
         }
         head.word.0.compare_exchange(word, word + size as u64, SeqCst, Relaxed).ok()?;
         self.blocks.fetch_add(1, SeqCst);

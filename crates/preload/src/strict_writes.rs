@@ -8,10 +8,14 @@ use core::arch::x86_64::_rdtsc;
 use core::sync::atomic::AtomicU64;
 use core::sync::atomic::Ordering::Relaxed;
 
-use crate::ring::{self, Kind, STDOUT};
+use crate::ring::{self, STDOUT};
 use crate::system;
 
+const SIGPROCMASK: usize = 14;
+const SET_MASK: usize = 2;
 const SCHED_YIELD: usize = 24;
+const GETPID: usize = 39;
+const PROCESS_VM_READV: usize = 310;
 const PIECES_MAX: i32 = 1024;
 
 /// In ticks of the processor's counter, roughly. Unlike a clock that never takes a system call, which a sandbox may forbid.
@@ -55,13 +59,42 @@ pub unsafe fn by_ring_or(
     // SAFETY: the caller's promise.
     let pieces = unsafe { core::slice::from_raw_parts(pieces, length as usize) };
     let is_hurried = since(RETURNED_AT.load(Relaxed)) < HURRIED_GAP;
-    let count = match ring::offer(pieces, Kind::Write { is_hurried }) {
-        None => call(),
-        Some(size) if ring::await_saved() => size.cast_signed(),
-        Some(_) => -1,
-    };
+    let count = ring::write(pieces, is_hurried).unwrap_or_else(call);
     RETURNED_AT.store(now(), Relaxed);
     count
+}
+
+/// Their handlers run afterwards, as they do once a real write can no longer be taken back.
+pub fn without_signals<T>(work: impl FnOnce() -> T) -> T {
+    let set = |mask: u64| {
+        let mut old = 0_u64;
+        let arguments =
+            [SET_MASK, &raw const mask as usize, &raw mut old as usize, size_of::<u64>()];
+        // SAFETY: both masks have that size.
+        unsafe { system::call(SIGPROCMASK, arguments) };
+        old
+    };
+    let (old, result) = (set(u64::MAX), work());
+    system::keeping_errno(|| set(old));
+    result
+}
+
+/// The kernel does it, so a bad address raises no signal and is left to a real write. A collector's protected page is
+/// one, and so is the end of a mapped file that has shrunk. The `places` must be free to be written.
+pub unsafe fn copy(pieces: &[[usize; 2]], places: &[[usize; 2]]) -> isize {
+    let [from, to] = [pieces, places].map(|it| it.as_ptr() as usize);
+    // SAFETY: the caller's promise.
+    unsafe {
+        let process = system::call(GETPID, []) as usize;
+        system::call(PROCESS_VM_READV, [process, to, places.len(), from, pieces.len(), 0])
+    }
+}
+
+/// Whether the list itself can be read, and its first byte.
+pub fn is_readable(pieces: &[[usize; 2]]) -> bool {
+    let mut byte = 0_u8;
+    // SAFETY: the byte is ours.
+    unsafe { copy(pieces, &[[&raw mut byte as usize, 1]]) == 1 }
 }
 
 /// Returns once the receipt is no longer `is_pending`, or it seems better to sleep.

@@ -221,13 +221,12 @@ fn returns_while_readers_node_is_paused(rig: &Rig, writer: &str) -> bool {
 #[test]
 fn no_write_by_a_ring_returns_while_the_readers_node_is_paused() {
     let rig = prepared(Rig::new());
-    for (way, how) in WAYS.map(|it| (it, "alone")).into_iter().chain([("write", "replaced")]) {
+    for (way, how) in WAYS.map(|it| (it, "alone")).into_iter().chain([("write", "signalled")]) {
         clean(&rig);
         let job = rig.start("", &format!("WAY={way} ./cases saved {how} | wc -c"));
         assert!(!returns_while_readers_node_is_paused(&rig, "WAY"), "{way} {how} has not waited");
-        let (piped, side) = (job.finish().expect(0, &[]), read(&rig, "side").len());
-        let all = piped.trim().parse::<usize>().unwrap() + side;
-        assert_eq!(all, number_in(&rig, "blocks") * PIECE_BYTES, "{way} {how}");
+        let bytes = number_in(&rig, "blocks") * PIECE_BYTES;
+        assert_eq!(job.finish().expect(0, &[]), format!("{bytes}\n"), "{way} {how}");
     }
 }
 
@@ -260,6 +259,7 @@ fn writes_by_a_ring_meet_signals_full_pipes_and_each_other_as_under_bash() {
         "WAY=fflush ./cases epipe | head -c 10000 | wc -c".into(),
         "WAY=write ./cases careless 100000000 | head -c 10000 | wc -c".into(),
         "WAY=write ./cases sandbox raw_during | cksum".into(),
+        "WAY=write ./cases bad_addresses | tr -d x".into(),
     ] {
         assert_as_under_bash(&rig, (&line, "{}"));
     }
@@ -388,6 +388,8 @@ fn blocks_go_by_a_ring_just_where_that_is_exact() {
         ("--stdout-fifo f", "./cases has_ring", &fifo, "strict"),
         ("", "WAY=write ./cases has_ring | cat >/dev/null", "{}", "ring"),
         ("", "WAY=write ./cases has_ring", "{} >out", "strict"),
+        ("", "stdbuf -o0 ./cases has_ring", "{} >out", "strict"),
+        ("", "WAY=write ./cases has_ring_beside_a_thread | cat >/dev/null", "{}", "strict"),
     ] {
         let ours = under_run(&rig, flags, (line, caller));
         assert_eq!(text(&ours.stderr), format!("{way}\n"), "{flags} {line}, in {caller}");

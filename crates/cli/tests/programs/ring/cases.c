@@ -45,7 +45,8 @@ static int emit(char *bytes, int size) {
 }
 static int record(long name, long number) { char it[32]; return emit(it, sprintf(it, "%c%014ld\n", (int)name, number)); }
 static void *records(void *name) { for (int i = 0; i < (way ? RECORDS / 100 : RECORDS); i++) record((long)name, i); return 0; }
-static void *replace_stdout(void *unused) { usleep(1000), dup2(creat("side", 0600), 1); return 0; }
+static void *idle(void *unused) { for (;;) pause(); }
+static void leave(int signal) { touch("returned"); }
 static void *chatter(void *unused) { for (;;) { puts("line"); for (volatile int i = 0; i < 300; i++); } }
 static int put(void) { return emit(block, way ? 96 : sizeof block); }
 static void complain(void) { fprintf(stderr, "%s\n", strerror(errno)), touch("done"), _exit(0); }
@@ -120,11 +121,37 @@ int main(int count, char **words) {
         touch("returned"), raw(SYS_exit_group, 0, 0, 0);
     }
     CASE("saved") {
-        pthread_t other;
+        HOW("signalled") {
+            // The child signals its parent if that sleeps in a barrier.
+            char path[40], call[8] = "";
+            signal(SIGUSR1, leave), sprintf(path, "/proc/%d/syscall", getpid());
+            if (!fork()) {
+                for (close(1), await("printed"); access("returned", F_OK); usleep(1000)) {
+                    int file = open(path, O_RDONLY);
+                    if (read(file, call, 7) == 7 && !strcmp(call, "16 0x1 ")) kill(getppid(), SIGUSR1);
+                    close(file);
+                }
+                _exit(0);
+            }
+        }
         if (find_ring(5000)) touch("ring");
         dprintf(creat("blocks", 0600), "%ld", blocks + 1), touch("ready"), await("go"), touch("printed");
-        HOW("replaced") pthread_create(&other, 0, replace_stdout, 0), signal(SIGALRM, nothing), ualarm(20000, 20000);
-        put(), touch("returned");
+        put(), touch("returned"), wait(0);
+    }
+    CASE("has_ring_beside_a_thread") {
+        pthread_t other;
+        find_ring(1000), pthread_create(&other, 0, idle, 0);
+        fputs(find_ring(100) ? "ring\n" : "strict\n", stderr);
+    }
+    CASE("bad_addresses") {
+        int file = open("mapped", O_RDWR | O_CREAT | O_TRUNC, 0600);
+        char *shrunk = mmap(0, 4096, PROT_READ, MAP_SHARED, file, 0);
+        char *guarded = mmap(0, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        for (int i = 0; i < 4; i++) {
+            find_ring(1000), errno = 0;
+            long result = i == 3 ? writev(1, (struct iovec *)guarded, 2) : write(1, (char *[]){0, shrunk, guarded}[i], 96);
+            fprintf(stderr, "%ld %s\n", result, strerror(errno));
+        }
     }
     CASE("has_ring") fputs(find_ring(way ? 1000 : 500) ? "ring\n" : "strict\n", stderr);
     CASE("ring_after_moves") {
