@@ -15,6 +15,7 @@ use crate::layout::ring::*;
 use crate::stat::{Stat, Statx};
 use crate::stdio::{CHAIN, FLAGS, File, Function, Hook, NUMBER, READ_AND_WRITE, TABLE};
 use crate::stdio::{WRITE_POINTER, patch};
+use crate::strict_writes::Pieces;
 use crate::system::{self, EINTR, PAGE_BYTES, ask_warden, is_confined, set_errno};
 use crate::{size_limit, strict_writes, symbols};
 
@@ -121,9 +122,13 @@ pub fn install() -> Option<()> {
         *link = &raw const SENTINEL as usize;
         transmute::<usize, extern "C" fn()>(unlock)();
     }
-    // The program may have its own copy, and then that is the one which glibc keeps up to date.
-    let is_alone = symbols::objects().find_map(|it| it.find(b"__libc_single_threaded"));
-    IS_ALONE.store(is_alone.unwrap_or(0) as *mut AtomicBool, Relaxed);
+    // Another library that wraps these must see every call.
+    let is_glibcs = |name: &[u8]| symbols::find_next(name, 0) == library.find(name);
+    if is_glibcs(b"write") && is_glibcs(b"writev") {
+        // The program may have its own copy, and then that is the one which glibc keeps up to date.
+        let is_alone = symbols::objects().find_map(|it| it.find(b"__libc_single_threaded"));
+        IS_ALONE.store(is_alone.unwrap_or(0) as *mut AtomicBool, Relaxed);
+    }
     IS_ON.store(true, Relaxed);
     Some(())
 }
@@ -138,7 +143,7 @@ impl File {
         self.has_stdouts_number()
             && self.word(FLAGS) & (UNBUFFERED | LINE_BUFFERED) == 0
             && (BLOCK_BYTES_MIN..=BYTES).contains(&size)
-            && with_ring(Kind::Block, |own| own.commit(&[[data, size]], Kind::Block)).is_some()
+            && with_ring(Kind::Block, |own| own.commit(Pieces::One([data, size]), Kind::Block)).is_some()
     }
 
     /// For the `result` of a flush.
@@ -158,11 +163,8 @@ extern "C" fn on_write(file: &File, data: usize, size: usize) -> isize {
     if is_overflow && file.leave_in_ring(data, size) {
         return size as isize;
     }
-    // SAFETY: stdio is about to write these.
-    let count = unsafe {
-        let call = || WRITE.call(file, data, size);
-        strict_writes::by_ring_or(file.word(NUMBER) as i32, &[data, size], 1, call)
-    };
+    let call = || WRITE.call(file, data, size);
+    let count = strict_writes::by_ring_or(file.word(NUMBER) as i32, Pieces::One([data, size]), call);
     if count < 0 {
         file.0[FLAGS].fetch_or(ERROR_SEEN, Relaxed);
     }
@@ -209,8 +211,8 @@ fn own() -> Option<&'static Own> {
     unsafe { AREA.load(Acquire).as_ref() }
 }
 
-/// Returns as `writev` does, unless a real one must be made. Each piece is an address and a size.
-pub fn write(pieces: &[[usize; 2]], is_hurried: bool) -> Option<isize> {
+/// Returns as `writev` does, unless a real one must be made.
+pub fn write(pieces: Pieces, is_hurried: bool) -> Option<isize> {
     let kind = Kind::Write { is_hurried };
     with_ring(kind, |_| Some(()))?;
     // A handler could replace descriptor 1 too, or never return.
@@ -375,13 +377,13 @@ impl Own {
         !is_confined() && Statx::cached(STDOUT).device() == self.device.load(Relaxed)
     }
 
-    fn commit(&self, pieces: &[[usize; 2]], kind: Kind) -> Option<usize> {
+    fn commit(&self, pieces: Pieces, kind: Kind) -> Option<usize> {
         let head = self.head();
         let word = head.word.0.load(Acquire);
         if word & OPEN == 0 || !self.leads_to_stdout() {
             return None;
         }
-        (kind == Kind::Block || strict_writes::is_readable(pieces)).then_some(())?;
+        let pieces = pieces.all()?;
         let size = pieces.iter().try_fold(0_usize, |sum, it| sum.checked_add(it[1]));
         let size = size.filter(|it| (1..=BYTES).contains(it))?;
         let (start, end) = (word & COUNT, (word & COUNT) + size as u64);
@@ -395,7 +397,8 @@ impl Own {
                 copy_nonoverlapping((data + first) as *const u8, bytes as *mut u8, size - first);
             } else {
                 let parts = [[bytes + at, first], [bytes, size - first]];
-                (strict_writes::copy(pieces, &parts) == size.cast_signed()).then_some(())?;
+                let copied = strict_writes::copy(pieces.as_ptr(), pieces.len(), &parts);
+                (copied == size.cast_signed()).then_some(())?;
                 head.awaited.0.store(end, Relaxed);
             }
         }

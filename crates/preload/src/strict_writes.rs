@@ -16,7 +16,6 @@ const SET_MASK: usize = 2;
 const SCHED_YIELD: usize = 24;
 const GETPID: usize = 39;
 const PROCESS_VM_READV: usize = 310;
-const PIECES_MAX: i32 = 1024;
 
 /// In ticks of the processor's counter, roughly. Unlike a clock that never takes a system call, which a sandbox may forbid.
 const MICROSECOND: u64 = 3000;
@@ -45,19 +44,35 @@ fn since(then: u64) -> u64 {
     now().wrapping_sub(then)
 }
 
-/// Takes the arguments of a `writev`, and returns its result. `call` makes the real one.
-pub unsafe fn by_ring_or(
-    file: i32,
-    pieces: *const [usize; 2],
-    length: i32,
-    call: impl FnOnce() -> isize,
-) -> isize {
-    let is_sound = !pieces.is_null() && (1..=PIECES_MAX).contains(&length);
-    if file != STDOUT || !is_sound || !ring::may_take_writes() {
+/// Each piece is an address and a size.
+#[derive(Clone, Copy)]
+pub enum Pieces {
+    One([usize; 2]),
+    /// The arguments of a `writev`, which may be anything.
+    List(*const [usize; 2], i32),
+}
+
+impl Pieces {
+    /// Unless the kernel would refuse the list.
+    pub fn all(&self) -> Option<&[[usize; 2]]> {
+        let (first, length) = match self {
+            Self::One(piece) => return Some(core::slice::from_ref(piece)),
+            &Self::List(first, length) => (first, usize::try_from(length).ok()?),
+        };
+        let mut byte = 0_u8;
+        // SAFETY: the byte is ours, and the kernel has read the whole list before it copies that.
+        unsafe {
+            (first.is_aligned() && copy(first, length, &[[&raw mut byte as usize, 1]]) == 1)
+                .then(|| core::slice::from_raw_parts(first, length))
+        }
+    }
+}
+
+/// Returns the result of a `write` or a `writev`. `call` makes the real one.
+pub fn by_ring_or(file: i32, pieces: Pieces, call: impl FnOnce() -> isize) -> isize {
+    if file != STDOUT || !ring::may_take_writes() {
         return call();
     }
-    // SAFETY: the caller's promise.
-    let pieces = unsafe { core::slice::from_raw_parts(pieces, length as usize) };
     let is_hurried = since(RETURNED_AT.load(Relaxed)) < HURRIED_GAP;
     let count = ring::write(pieces, is_hurried).unwrap_or_else(call);
     RETURNED_AT.store(now(), Relaxed);
@@ -81,20 +96,13 @@ pub fn without_signals<T>(work: impl FnOnce() -> T) -> T {
 
 /// The kernel does it, so a bad address raises no signal and is left to a real write. A collector's protected page is
 /// one, and so is the end of a mapped file that has shrunk. The `places` must be free to be written.
-pub unsafe fn copy(pieces: &[[usize; 2]], places: &[[usize; 2]]) -> isize {
-    let [from, to] = [pieces, places].map(|it| it.as_ptr() as usize);
-    // SAFETY: the caller's promise.
+pub unsafe fn copy(pieces: *const [usize; 2], length: usize, places: &[[usize; 2]]) -> isize {
+    let [from, to] = [pieces, places.as_ptr()].map(|it| it as usize);
+    // SAFETY: the caller's promise. The pid is not kept, since a child of `vfork` shares this memory.
     unsafe {
         let process = system::call(GETPID, []) as usize;
-        system::call(PROCESS_VM_READV, [process, to, places.len(), from, pieces.len(), 0])
+        system::call(PROCESS_VM_READV, [process, to, places.len(), from, length, 0])
     }
-}
-
-/// Whether the list itself can be read, and its first byte.
-pub fn is_readable(pieces: &[[usize; 2]]) -> bool {
-    let mut byte = 0_u8;
-    // SAFETY: the byte is ours.
-    unsafe { copy(pieces, &[[&raw mut byte as usize, 1]]) == 1 }
 }
 
 /// Returns once the receipt is no longer `is_pending`, or it seems better to sleep.

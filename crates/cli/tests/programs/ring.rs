@@ -152,8 +152,9 @@ fn the_walks_notice_blocks_that_are_held_back() {
     }
 }
 
-fn walk_while_moving(rig: Rig, seeds: Range<usize>) {
+fn walk_while_moving(rig: Rig, options: &str, seeds: Range<usize>) {
     let (rig, mut moves) = (prepared(rig), 0);
+    compile(&rig, &format!("{options} -o walk walk.c"));
     for seed in seeds {
         let (line, caller) = walk(seed, 100, 3000);
         // Its stderr is apart, so the notes of moves can be told from its output.
@@ -170,12 +171,17 @@ fn walk_while_moving(rig: Rig, seeds: Range<usize>) {
 
 #[test]
 fn and_so_do_walks_that_move_by_twins() {
-    walk_while_moving(Rig::new(), seeds(100..105));
+    walk_while_moving(Rig::new(), "-UALONE", seeds(100..105));
+}
+
+#[test]
+fn and_walks_without_threads_whose_writes_all_may_go_by_a_ring() {
+    walk_while_moving(Rig::new(), "-DALONE", seeds(300..305));
 }
 
 #[test]
 fn and_walks_that_move_by_criu() {
-    walk_while_moving(Rig::by_criu(), seeds(200..205));
+    walk_while_moving(Rig::by_criu(), "-UALONE", seeds(200..205));
 }
 
 #[test]
@@ -235,9 +241,10 @@ fn every_write_that_has_returned_outlives_the_writers_node() {
     let rig = prepared(Rig::new());
     let job = rig.start("", "WAY=write ./cases killed | cat >out");
     eventually("it is far along", || read(&rig, "out").len() > 1000 * RECORD_BYTES);
-    let writers = rig.stage("WAY")["node"].clone();
-    assert!(rig.list("ps").iter().filter(|it| it["node"] == writers).count() == 1);
-    rig.signal_node(writers.as_str().unwrap(), Signal::KILL);
+    rig.move_to_empty_node("WAY");
+    let moved_at = read(&rig, "out").len();
+    eventually("it has a new ring", || read(&rig, "out").len() > moved_at + 2000 * RECORD_BYTES);
+    rig.signal_node(rig.stage("WAY")["node"].as_str().unwrap(), Signal::KILL);
     assert_eq!(job.finish().status, 125);
     let returned = usize::from_ne_bytes(read(&rig, "count").try_into().unwrap());
     let got = text(&read(&rig, "out"));
@@ -282,6 +289,18 @@ fn tiny_nonblocking_writes_are_refused_once_the_stream_is_full() {
     eventually("it has been refused, or waits", || exists(&rig, "done") || is_in_a_write());
     thread::sleep(Duration::from_millis(300));
     assert!(exists(&rig, "done"), "it waits for its reader");
+}
+
+#[test]
+fn a_library_that_wraps_write_sees_every_call() {
+    let rig = prepared(Rig::new());
+    rig.write(
+        "wrapper.c",
+        r#"long write(int file, char *bytes, long size) { return syscall(1, file, "wrapped\n", 8), size; }"#,
+    );
+    compile(&rig, "-shared -fPIC -o wrapper.so wrapper.c");
+    let line = "WAY=write LD_PRELOAD=\"$LD_PRELOAD ./wrapper.so\" ./cases careless 1000 | uniq -c";
+    assert_eq!(text(&under_run(&rig, "", (line, "{}")).stdout).trim(), "1000 wrapped");
 }
 
 /// Each writer's must be whole and in order.

@@ -33,10 +33,11 @@ static long raw(long call, long one, long two, long three) {
 static void touch(char *name) { mknod(name, S_IFREG | 0600, 0); }
 static void await(char *name) { while (access(name, F_OK)) usleep(1000); }
 static void nothing(int signal) {}
-static void mark(int signal) { int error = errno; write(1, "handler--------\n", 16); errno = error; }
 
 // With $WAY, each piece of output is a call that must return only once it is saved. Such a program prints less.
 static char *way;
+// Its next signal then comes only after a pause, however slow the write is.
+static void mark(int signal) { int error = errno; write(1, "handler--------\n", 16), way && ualarm(5000, 0); errno = error; }
 static int emit(char *bytes, int size) {
     if (!way) return fwrite(bytes, 1, size, stdout) == size;
     if (!strcmp(way, "write")) return write(1, bytes, size) == size;
@@ -59,12 +60,14 @@ static long writes(void) {
 }
 
 // Prints until eight blocks in a row have taken no `write`, and says whether that came about. Counts the blocks.
+// Writes that wait get a ring only if they follow each other closely, so nothing comes between eight of those.
 static long blocks;
 static int find_ring(int tries) {
     for (int i = 0, in_a_row = 0; i < tries; i++) {
         long before = writes();
-        put(), blocks++, way || usleep(100);
-        in_a_row = writes() == before ? in_a_row + 1 : 0;
+        int count = way ? 8 : 1;
+        for (int j = 0; j < count; j++) put(), blocks++, way || usleep(100);
+        in_a_row = writes() == before ? in_a_row + count : 0;
         if (in_a_row == 8) return 1;
     }
     return 0;
@@ -141,7 +144,7 @@ int main(int count, char **words) {
     CASE("has_ring_beside_a_thread") {
         pthread_t other;
         find_ring(1000), pthread_create(&other, 0, idle, 0);
-        fputs(find_ring(100) ? "ring\n" : "strict\n", stderr);
+        fputs(find_ring(20) ? "ring\n" : "strict\n", stderr);
     }
     CASE("bad_addresses") {
         int file = open("mapped", O_RDWR | O_CREAT | O_TRUNC, 0600);
@@ -153,7 +156,7 @@ int main(int count, char **words) {
             fprintf(stderr, "%ld %s\n", result, strerror(errno));
         }
     }
-    CASE("has_ring") fputs(find_ring(way ? 1000 : 500) ? "ring\n" : "strict\n", stderr);
+    CASE("has_ring") fputs(find_ring(500) ? "ring\n" : "strict\n", stderr);
     CASE("ring_after_moves") {
         for (char name[] = "0"; *name < '4'; ++*name) {
             fprintf(stderr, "%s %s\n", find_ring(5000) ? "ring" : "strict", name);
@@ -191,8 +194,8 @@ int main(int count, char **words) {
     }
     CASE("records") records((void *)(long)words[2][0]);
     CASE("handler") {
-        sigaction(SIGALRM, &(struct sigaction){.sa_handler = mark, .sa_flags = SA_RESTART}, 0), ualarm(5000, 5000);
-        records((void *)'a'), ualarm(0, 0);
+        sigaction(SIGALRM, &(struct sigaction){.sa_handler = mark, .sa_flags = SA_RESTART}, 0), ualarm(5000, way ? 0 : 5000);
+        records((void *)'a'), signal(SIGALRM, SIG_IGN);
     }
     CASE("threads") {
         pthread_t all[4];

@@ -13,6 +13,12 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#ifdef ALONE
+// Only a process that has never had a second thread makes its own writes by a ring.
+#define pthread_create(thread, options, work, argument) work(argument)
+#define pthread_join(thread, result) 0
+#endif
+
 static unsigned long state, serial;
 static char text[1 << 21], *self;
 static int pace, side;
