@@ -218,7 +218,7 @@ pub fn write(pieces: Pieces, is_hurried: bool) -> Option<isize> {
     // A handler could replace descriptor 1 too, or never return.
     strict_writes::without_signals(|| {
         let size = with_ring(kind, |own| own.commit(pieces, kind))?;
-        Some(if barrier() { size.cast_signed() } else { -1 })
+        Some(if await_saved(sleep_until_saved) { size.cast_signed() } else { -1 })
     })
 }
 
@@ -294,6 +294,31 @@ fn make_own(kind: Kind) -> Option<&'static Own> {
 
 /// Waits until every block of this process is saved. If one never will be, it says no and sets `errno`.
 pub fn barrier() -> bool {
+    await_saved(|| {
+        // If descriptor 1 has been replaced, that close has waited for them.
+        while Statx::cached(STDOUT).is_stream() {
+            match -control(BARRIER) as i32 {
+                EINTR => {}
+                EBADF | ENOTTY => break,
+                error => return error,
+            }
+        }
+        0
+    })
+}
+
+/// For a write, which only its node's word may call saved.
+fn sleep_until_saved() -> i32 {
+    loop {
+        match -control(BARRIER) as i32 {
+            EINTR => {}
+            error => return error,
+        }
+    }
+}
+
+/// `sleep` returns an error's number, or zero.
+fn await_saved(sleep: impl FnOnce() -> i32) -> bool {
     let Some(own) = own() else { return true };
     let (blocks, head) = (own.blocks.load(SeqCst), own.head());
     if own.awaited_blocks.load(Relaxed) >= blocks {
@@ -314,25 +339,13 @@ pub fn barrier() -> bool {
     let error = match head.has_failed.0.load(SeqCst) {
         0 if is_done || is_confined() => 0,
         _ if is_confined() => EIO,
-        _ => sleep_in_barrier(),
+        _ => sleep(),
     };
     own.awaited_blocks.fetch_max(blocks, Relaxed);
     if error != 0 {
         set_errno(error);
     }
     error == 0
-}
-
-/// Returns an error's number, or zero.
-fn sleep_in_barrier() -> i32 {
-    while Statx::cached(STDOUT).is_stream() {
-        match -control(BARRIER) as i32 {
-            EINTR => {}
-            EBADF | ENOTTY => break,
-            error => return error,
-        }
-    }
-    0
 }
 
 impl Own {
