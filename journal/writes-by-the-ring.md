@@ -1,7 +1,5 @@
 # Strict writes by the ring
 
-**This is not in the product.** Its code and tests are at b046357e. The mends of its independent test still need a second reader, the whole of the tests, and new figures.
-
 **Problem.** Perl, Python, `zcat` and a shell's loop call `write` themselves, so [stdio's ring](stdios-ring.md) did nothing for them. Each write slept in FUSE for a round trip, 140 to 190 µs.
 In everyday pipelines those writes were nearly the whole gap to bash: 12,200 of them in `perl -pe` on 100 MB, against 36 ms for its start and end.
 
@@ -63,8 +61,17 @@ In a write of 1 MiB, 350 µs went on reading it from FUSE, up to 400 on waiting 
 ## An older bug that the oracle found
 
 Writes of under about 22 bytes fill a stream's window by their overhead while less than 64 KiB is unread, and the core then still calls the stream `Unfilled`. So with a stalled reader such a write gets neither `EAGAIN` nor `EINTR`, and an
-interrupted one is begun again and again. `f63de307` does the same. Expected to fail: `ring::tiny_nonblocking_writes_are_refused_once_the_stream_is_full`.
-Its first form wrote 16 bytes at a time and passed, since its opening write had grown the window just enough for 64 KiB of those.
+interrupted one is begun again and again. `f63de307` does the same. The first test of it wrote 16 bytes at a time and passed, since its opening write had grown the window just enough for 64 KiB of those.
+
+`Unfilled` is to say that a write does not wait for its reader, and it judged that by another measure than the one which holds the write back.
+
+| option | outcome |
+| --- | --- |
+| Count the overhead towards the 64 KiB | Not built. A thousand unread writes of one byte would then bring `EAGAIN` during any move of the reader. |
+| Let the window hold 64 KiB of data, whatever that costs | Not built. For writes of one byte it takes 4 MiB on each of two nodes, and a node without that to spare would have the bug still. |
+| **A full window is never `Unfilled`** | Chosen. One function now says so, for this and for `ps`. |
+
+So a stream is full at about 4,000 unread writes, however small they are. A reader's kernel pipe comes on top of that. The test is `ring::tiny_writes_are_refused_or_interrupted_once_the_stream_is_full`.
 
 ## Staying awake
 
@@ -106,3 +113,19 @@ The fixes add six system calls to each write, and the figure of 1.49 was taken w
 
 **The suite.** 777 of the 778 tests of `programs` passed, and the three new plants were caught. `interrupts::a_long_write_that_such_a_pause_has_interrupted_is_saved_once` failed at a load of about 250: its stage was lost.
 It uses no ring, and its two paused nodes had probably given each other up, but that was not proved. The suites `clients` and `end_to_end` were not run.
+
+## A second reading
+
+It followed each way from a commit to the write's return: a move, a broken stream, a lost node, a fork, an `exec` and a kill at each step.
+
+- **A write by the ring passed over other libraries.** One that wraps `write`, as a logger or a sanitizer does, saw the first few dozen calls and no more. Now no write goes by the ring unless the next `write` and `writev` are glibc's own.
+- **A doubt counted as a receipt.** The barrier returns at once if descriptor 1 does not look like a stream, which is right for stdio's blocks, since the close has waited for them. No way was found for a write to meet that,
+  but its wait now ends only on the node's word, which also spares a `statx`.
+- **Of the six added system calls, two are gone** for all but `writev`, whose list alone can be at a bad address. The two changes of the signal mask stay. So does `getpid`: a kept pid could be that of a child of `vfork`, and so lead to another program's memory.
+- **Left as it is.** If a writer loses its core between its look at the limit and its commit, while another process fills the stream, that one write waits for the reader with its signals blocked. No byte is lost.
+
+**The oracle was weak here.** A walk starts a thread after about nine steps, and then makes real writes. `and_walks_without_threads_whose_writes_all_may_go_by_a_ring` runs them with none, under moves.
+Another program made writes of 1 byte to 1.5 MB under a timer of 3 ms, with `fork`, `vfork`, `exec` and kills. With `--churn 10`, its output equalled bash's for 24 seeds of 24, in 167 moves of the writer.
+
+**Three tests depended on speed, by reading.** One read `/proc` between its writes, which a slow machine would have made too far apart for a ring. One had a handler write every 5 ms, which never ends if a write takes longer.
+One took for granted that the writer had a node to itself.

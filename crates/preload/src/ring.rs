@@ -143,7 +143,8 @@ impl File {
         self.has_stdouts_number()
             && self.word(FLAGS) & (UNBUFFERED | LINE_BUFFERED) == 0
             && (BLOCK_BYTES_MIN..=BYTES).contains(&size)
-            && with_ring(Kind::Block, |own| own.commit(Pieces::One([data, size]), Kind::Block)).is_some()
+            && with_ring(Kind::Block, |own| own.commit(Pieces::One([data, size]), Kind::Block))
+                .is_some()
     }
 
     /// For the `result` of a flush.
@@ -164,7 +165,8 @@ extern "C" fn on_write(file: &File, data: usize, size: usize) -> isize {
         return size as isize;
     }
     let call = || WRITE.call(file, data, size);
-    let count = strict_writes::by_ring_or(file.word(NUMBER) as i32, Pieces::One([data, size]), call);
+    let count =
+        strict_writes::by_ring_or(file.word(NUMBER) as i32, Pieces::One([data, size]), call);
     if count < 0 {
         file.0[FLAGS].fetch_or(ERROR_SEEN, Relaxed);
     }
