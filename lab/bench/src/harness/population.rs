@@ -109,7 +109,9 @@ impl Population {
             let exits = rig.ledger.drain.late_exits.entry(rig.world.slot(member));
             exits.or_default().push(self.last_exit);
         }
-        if was_gone || rig.draining || !is_current(rig, member) {
+        // Real sources stop by their own clocks, so their exits may be heard before the drain begins.
+        let load_has_stopped = rig.timeline.is_some_and(|it| now() >= it.end);
+        if was_gone || load_has_stopped || !is_current(rig, member) {
             return;
         }
         let (instance, role) = (rig.world[member].instance, rig.world[member].role);

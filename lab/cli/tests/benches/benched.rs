@@ -94,18 +94,18 @@ pub fn assert_every_move_completes(moves: u64, least_s: u64, mut run: impl FnMut
 
 /// Leave to run a bench. Each is a whole cluster that is held to real deadlines, and two dozen at once
 /// starve each other. Starved nodes have tests of their own.
-struct Turn;
+pub struct Turn(());
 
 static TURNS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
 impl Turn {
     const CORES: usize = 5;
 
-    fn await_free_cores() -> Self {
+    pub fn await_free_cores() -> Self {
         let most = (std::thread::available_parallelism().unwrap().get() / Self::CORES).max(1);
         let (taken, freed) = &TURNS;
         *freed.wait_while(taken.lock().unwrap(), |taken| *taken >= most).unwrap() += 1;
-        Self
+        Self(())
     }
 }
 

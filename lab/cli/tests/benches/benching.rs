@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use driftline_history::{MoveStep, Node, ProcessId, Reply, What, read_files};
+use driftline_history::{Event, MoveStep, Node, ProcessId, Reply, What, read_files};
 use serde_json::Value;
 
-use crate::benched::{Benched, assert_every_move_completes};
-use crate::sandbox::Sandbox;
+use crate::benched::{Benched, Turn, assert_every_move_completes};
+use crate::sandbox::{BINARY, Sandbox};
 
 fn count(report: &Value, path: &str) -> u64 {
     report.pointer(path).and_then(Value::as_u64).unwrap_or_else(|| panic!("{path} in {report}"))
@@ -19,7 +19,7 @@ fn itineraries(groups_and_moves: &str) -> Vec<Vec<u32>> {
     let _run = sandbox.bench(&workload, "");
     let mut places: BTreeMap<ProcessId, usize> = BTreeMap::new();
     let mut itineraries: Vec<Vec<u32>> = Vec::new();
-    let follow = |event: driftline_history::Event| {
+    let follow = |event: Event| {
         let Node(node) = event.node;
         match event.what {
             What::Label { process, .. } => {
@@ -210,6 +210,7 @@ fn bulk_is_reported_in_halves() {
     ] {
         assert!(halves.pointer(&format!("/{key}")).and_then(Value::as_f64) > Some(0.0), "{key}");
     }
+    let _turn = Turn::await_free_cores();
     let text = sandbox.ok("bench workload.toml");
     for phrase in ["wait, meeting a move", "without moves", "no promise was broken"] {
         assert!(text.contains(phrase), "{text}");
@@ -322,4 +323,27 @@ fn run_real_processes(seconds: u64) -> Benched {
     let per_second = saved as f64 / (seconds as f64 + 0.5);
     assert!((425.0..575.0).contains(&per_second), "{saved} writes: {}", report["writes"]);
     report
+}
+
+/// A real source stops by its own clock. With each of its waits prolonged, the harness hears of that
+/// before it has seen that the load is over.
+#[test]
+fn a_late_harness_replaces_no_source_that_has_stopped_with_the_load() {
+    let workload = r#"
+        nodes = 2
+        warmup_s = 0
+        duration_s = 1
+        group = [{ name = "pipe", kind = "pipeline", program = "rust", rate = 10 }]
+    "#;
+    let (sandbox, _turn) = (Sandbox::new(), Turn::await_free_cores());
+    sandbox.write("workload.toml", workload);
+    let mut late = std::process::Command::new("strace");
+    late.args("-o calls -e inject=/epoll_p?wait:delay_enter=200000".split(' '));
+    late.arg(BINARY).args("bench workload.toml --quiet --history history".split(' '));
+    let output = late.current_dir(sandbox.path()).env("TMPDIR", sandbox.path()).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let mut started = 0;
+    let note = |event: Event| started += u32::from(matches!(event.what, What::Label { .. }));
+    read_files(&[sandbox.path().join("history")], note).unwrap();
+    assert_eq!(started, 2, "one source and one sink");
 }
