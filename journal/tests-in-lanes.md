@@ -94,3 +94,22 @@ The test now runs in the lane that has the machine to itself, with the same work
 
 **A large write and a move on a narrow link** failed once, and the reason is lost. **Its cause was not found.** It passed 61 runs of 61: alone, beside the other tests of networks, 30 at once on nine cores, and with all its processes stopped for up to 2 s every few seconds.
 What remains is whatever else runs in its process and on its cores, so it has a lane of its own. That is a guess.
+
+## Too many writes, at 016e3fdf
+
+`benching::real_processes_carry_a_workload_and_move` failed once on a fresh machine, with 2,812 writes where the seed gives about 2,250, and with waits of up to 4.1 s.
+
+**Wrong guesses.** That a stream had stalled for 4 s, or that the test asserts a speed. The seed decides the count, and it was too high.
+
+**Cause.** It was the harness's. A real source stops by its own clock at the load's end. If the harness heard of the exit before it had looked at its clock, it took the source for dead, and launched a new pipeline.
+That one's source owed every arrival since the start, and wrote them all at once. So other benches of real processes may have reported such waits too.
+
+**Fix.** Nothing is replaced once the load's end has passed. With each `epoll_wait` of the harness delayed by 100 ms, three runs of three had 3,177 writes and waits of 4.1 s before, and 1,997 writes and at most 7 ms after.
+To pause the harness across the end did not show it, because that interrupts the wait. Test: `benching::a_late_harness_replaces_no_source_that_has_stopped_with_the_load`.
+
+## Nine benches took no turn
+
+The tests of `machines::`, `cleanup::` and two of `reporting::`, and one second run, started their clusters without waiting for a turn. By the order of names they began beside `faults::partitions_and_pauses`,
+which is the longest test of faults and has failed by chance. That they were the cause is not shown. Each now takes a turn, and no limit, workload or seed changed.
+
+A failing test of the binary now prints the end of each node's log. For a failed step that is no test binary, the summary has the last 25 lines, because an audit's reason was once lost.

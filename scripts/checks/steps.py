@@ -68,7 +68,8 @@ class Runner:
 
     def record(self, name: str, passed: bool, began: float, output: str) -> bool:
         failed = [line.split()[1] for line in output.splitlines() if _is_failed_test(line)]
-        result = Result(name, passed, began, time.monotonic(), failed, _reasons(output))
+        reasons = _reasons(output) or _last_lines(output)
+        result = Result(name, passed, began, time.monotonic(), failed, reasons)
         with self._lock:
             self.results.append(result)
             heading = f"==> {name}: {_verdict(result)} after {result.ended - began:.0f} s"
@@ -92,7 +93,7 @@ class Runner:
             for test in it.failed_tests if not it.passed else ():
                 print(f"{'':29}{test}")
             for reason in it.reasons if not it.passed else ():
-                print(f"{'':29}panicked {reason}")
+                print(f"{'':29}{reason}")
         failed = sum(not it.passed for it in self.results)
         print(f"{failed} of {len(self.results)} steps failed, in {time.monotonic() - start:.0f} s")
         return not failed
@@ -129,7 +130,12 @@ def _reasons(output: str) -> list[str]:
     """Why each test failed, for the summary, since a log's end is often all that is kept."""
     reports = re.findall(r"^---- .+? ----$(.*?)(?=^---- |^failures:)", output, re.MULTILINE | re.DOTALL)
     said = (it.split("stack backtrace:")[0].rpartition("panicked")[2] for it in reports)
-    return [" ".join(it.split())[:900] for it in said]
+    return ["panicked " + " ".join(it.split())[:900] for it in said]
+
+
+def _last_lines(output: str) -> list[str]:
+    """A step that is no test binary says at its end why it failed."""
+    return [line[:300] for line in output.splitlines() if line.strip()][-25:]
 
 
 def _verdict(result: Result) -> str:

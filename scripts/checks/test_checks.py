@@ -29,7 +29,13 @@ class Steps(unittest.TestCase):
         )
         runner = Runner()
         runner.record("bad", False, 0, output)
-        self.assertEqual(runner.results[0].reasons, ["at b.rs:2:2: it hangs"])
+        self.assertEqual(runner.results[0].reasons, ["panicked at b.rs:2:2: it hangs"])
+
+    def test_the_summary_has_the_end_of_any_other_step_that_failed(self):
+        runner = Runner()
+        runner.run(Step("bad", ["sh", "-c", "seq 1000; echo a move took 9 s; exit 1"]))
+        self.assertIn("a move took 9 s", runner.results[0].reasons)
+        self.assertNotIn("1", runner.results[0].reasons)
 
     def test_a_step_that_is_killed_or_cannot_start_fails(self):
         self.assertFalse(Runner().run(Step("killed", ["sh", "-c", "kill -9 $$"])))

@@ -16,8 +16,9 @@ pub const BINARY: &str = env!(concat!("CARGO_BIN_EXE_", env!("CARGO_PKG_NAME")))
 /// For what takes moments, on a machine that may be very busy.
 const PATIENCE: Duration = Duration::from_secs(60);
 const PREFIX: &str = ".box";
+const LOG_LINES: usize = 60;
 
-/// Dropping it kills whatever still runs in it.
+/// Dropping it kills whatever still runs in it, and shows the logs if its test is failing.
 pub struct Sandbox(TempDir);
 
 impl Sandbox {
@@ -136,6 +137,20 @@ impl Drop for Sandbox {
         for process in self.processes() {
             let _ = rustix::process::kill_process(process.pid, Signal::KILL);
         }
+        if std::thread::panicking() {
+            show_logs(self.path());
+        }
+    }
+}
+
+/// The end of each node's log: a cluster's, and those that a failed bench has kept.
+fn show_logs(sandbox: &Path) {
+    let entries = |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten();
+    for log in entries(sandbox).flat_map(|it| entries(&it.path().join("logs"))) {
+        let said = text(&fs::read(log.path()).unwrap_or_default());
+        let lines = Vec::from_iter(said.lines());
+        let end = lines[lines.len().saturating_sub(LOG_LINES)..].join("\n");
+        eprintln!("{}:\n{end}", log.path().display());
     }
 }
 

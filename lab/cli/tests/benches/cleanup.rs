@@ -1,5 +1,6 @@
 //! However a bench ends, it leaves no process and no temporary file.
 
+use crate::benched::Turn;
 use crate::sandbox::{is_etcd, leaves_nothing};
 
 /// Once it is under way, a node and the etcd member beside it stand still.
@@ -13,6 +14,7 @@ const PAUSED_WORKLOAD: &str = r#"
 
 #[test]
 fn bench_with_a_paused_etcd() {
+    let _turn = Turn::await_free_cores();
     leaves_nothing("bench workload.toml", PAUSED_WORKLOAD, |sandbox| {
         sandbox.processes().iter().any(|process| is_etcd(process) && process.stopped)
     });

@@ -6,6 +6,7 @@ use std::process::Stdio;
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::benched::Turn;
 use crate::sandbox::{Sandbox, eventually};
 
 #[test]
@@ -42,6 +43,7 @@ fn a_run_that_breaks_a_promise_is_reported_and_keeps_its_history_and_logs() {
     "#;
     let sandbox = Sandbox::new();
     sandbox.write("workload.toml", workload);
+    let _turn = Turn::await_free_cores();
     let mut command = sandbox.command("bench workload.toml --json --arbiter embedded");
     let run = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     eventually("a node is paused", || sandbox.processes().iter().any(|process| process.stopped));
@@ -73,6 +75,7 @@ fn clients_queue_when_the_harness_is_out_of_descriptors() {
     "#;
     let sandbox = Sandbox::new();
     sandbox.write("workload.toml", workload);
+    let _turn = Turn::await_free_cores();
     let mut command = std::process::Command::new("sh");
     command.args(["-c", r#"ulimit -n 300 && exec "$0" bench workload.toml --json"#]);
     command.arg(crate::sandbox::BINARY).current_dir(sandbox.path());

@@ -4,6 +4,7 @@
 use std::fs;
 use std::process::{Child, Command, Stdio};
 
+use crate::benched::Turn;
 use crate::sandbox::{Sandbox, eventually, text};
 
 const PORT: u16 = 7500;
@@ -16,14 +17,15 @@ pub struct Room {
     /// What holds each machine's network, and its agent.
     machines: Vec<(Child, Child)>,
     boots: u64,
+    _turn: Turn,
 }
 
 impl Room {
     pub fn new(machines: usize) -> Self {
-        let sandbox = Sandbox::new();
+        let (_turn, sandbox) = (Turn::await_free_cores(), Sandbox::new());
         sandbox.ok("certs --out pki bench");
         let switch = hold(shell(&sandbox, None, "exec unshare --map-root-user --net sleep 1h"));
-        let mut room = Self { sandbox, switch, machines: Vec::new(), boots: 0 };
+        let mut room = Self { sandbox, switch, machines: Vec::new(), boots: 0, _turn };
         room.on_switch(&format!(
             "ip link set lo up; ip link add switch up type bridge; ip addr add {SWITCH}/24 dev switch"
         ));
