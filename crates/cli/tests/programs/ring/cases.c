@@ -179,7 +179,7 @@ int main(int count, char **words) {
         static char first[256 << 10];
         write(1, first, sizeof first), fcntl(1, F_SETFL, O_NONBLOCK);
         for (int i = 0; i < 1000;) i += write(1, block, 4) == 4;
-        HOW("blocking") fcntl(1, F_SETFL, 0), sigaction(SIGALRM, &(struct sigaction){.sa_handler = nothing}, 0), ualarm(300000, 300000);
+        touch("ready");
         while (write(1, block, 4) == 4) {}
         complain();
     }
