@@ -24,6 +24,7 @@ use std::os::fd::OwnedFd;
 use std::path::Path;
 
 pub use self::injection::Injector;
+pub use self::memory::pages_of_file;
 pub use self::own_files::OwnFiles;
 pub use self::script::{Outcome, Script};
 pub use self::source::{Figures, Source, Stop};

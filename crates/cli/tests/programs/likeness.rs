@@ -154,14 +154,24 @@ assert [libc.msync(at(it), 4096, 2) for it in range(5)] == [0, -1, 0, -1, 0]",
     }
 }
 
-/// Expected to fail: locking a private area gives it a copy of each page, also of those that `ftruncate` has dropped.
+/// `ftruncate` drops the copies that locking has made. Of four pages the first keeps its copy, and the third gets a new one.
 #[test]
-#[should_panic(expected = "it has its own pages")]
-fn a_locked_private_mapping_still_follows_a_file_that_was_emptied() {
-    let code = "file = os.open(f'{tmp}/f', os.O_RDWR | os.O_CREAT); os.write(file, b'a'); view = mmap.mmap(file, 1, mmap.MAP_PRIVATE)
-assert libc.mlock(ctypes.byref(ctypes.c_char.from_buffer(view)), 1) == 0; os.ftruncate(file, 0); os.pwrite(file, b'b', 0)
-pause(); os.pwrite(file, b'c', 0); assert view[:] == b'c', 'it has its own pages'";
-    moves_saying(&open_to_all(), code, BY_TWIN);
+fn a_locked_private_mapping_still_follows_a_file_that_was_cut_short() {
+    let rig = open_to_all();
+    for (obstacle, way) in [("", BY_TWIN), ("os.memfd_create('x')", "by CRIU")] {
+        for directory in ["tmp", "'.'"] {
+            let code = format!(
+                "{obstacle}
+file = os.open({directory} + '/f', os.O_RDWR | os.O_CREAT); fill = lambda it: os.pwrite(file, it * 16384, 0)
+fill(b'a'); view = mmap.mmap(file, 16384, mmap.MAP_PRIVATE)
+assert libc.mlock(ctypes.byref(ctypes.c_char.from_buffer(view)), 16384) == 0
+os.ftruncate(file, 4096); fill(b'b'); view[8192] = ord('x'); assert view[::4096] == b'abxb'
+pause(); fill(b'c'); assert view[::4096] == b'acxc', view[::4096]
+assert 'VmLck:\\t      16 kB' in open('/proc/self/status').read()"
+            );
+            moves_saying(&rig, &code, way);
+        }
+    }
 }
 
 #[test]

@@ -18,9 +18,10 @@ use serde::{Deserialize, Serialize};
 
 use super::file_table::{MAGIC_BYTES, entries};
 use super::images::Images;
-use super::mapping::PrivateArea;
+use super::mapping::{Mapping, PrivateArea};
 use super::threads::Threads;
 use driftline_twin::trace::Thread;
+use driftline_twin::{pages_of_file, procfs};
 
 /// The field of CRIU's `mm_entry` that has the areas.
 const AREAS_TAG: u32 = 14;
@@ -87,8 +88,13 @@ impl Splits {
                     access.map(|access| call(libc::SYS_mprotect, access)).transpose()?;
                     lock.map(|_| call(libc::SYS_mlock2, libc::MLOCK_ONFAULT.into())).transpose()?;
                     if *lock == Some(Lock::Now) {
+                        let uncopied = uncopied_pages(process, range)?;
                         // This fails for an area that cannot be read, and has locked it all the same.
                         call(libc::SYS_mlock2, 0).ok();
+                        for Range { start, end } in uncopied {
+                            let advice = libc::MADV_DONTNEED_LOCKED as u64;
+                            it.call(libc::SYS_madvise, &[start, end - start, advice])?;
+                        }
                     }
                 }
                 Ok(())
@@ -99,6 +105,13 @@ impl Splits {
         }
         Ok(())
     }
+}
+
+/// Those of a part that locking it would cut off from their file.
+fn uncopied_pages(process: Thread, part: &Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    let maps = procfs::read(format!("/proc/{}/maps", process.0))?;
+    let is_it = |it: Mapping| it.range.contains(&part.start) && it.access.contains('w');
+    if Mapping::all_in(&maps).any(is_it) { pages_of_file(process, part) } else { Ok(Vec::new()) }
 }
 
 /// Copies an `mm_entry`, with fields that are not known here.

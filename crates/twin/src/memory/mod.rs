@@ -51,6 +51,19 @@ pub(crate) fn vdso_digest() -> std::io::Result<u64> {
     Ok(xxhash_rust::xxh3::xxh3_64(&code.ok_or(std::io::ErrorKind::Unsupported)?))
 }
 
+/// The parts of a private mapping in which the process has no copy of its own, and so sees each change of the file.
+///
+/// To lock a writable one copies every page, though `ftruncate` may have dropped the original's copies since it
+/// was locked. So these are listed before that, and dropped again by `MADV_DONTNEED_LOCKED`.
+pub fn pages_of_file(
+    process: crate::Thread,
+    range: &Range<u64>,
+) -> std::io::Result<Vec<Range<u64>>> {
+    let mut pages = pagemap::Pages::default();
+    pagemap::Pagemap::open(process)?.list(range, &mut pages)?;
+    Ok(Ranges::from_iter(Some(range.clone())).without(&pages.owned).iter().collect())
+}
+
 fn size(range: &Range<u64>) -> u64 {
     range.end.saturating_sub(range.start)
 }

@@ -12,7 +12,7 @@ use std::os::unix::fs::FileExt;
 
 use super::area::{ACCOUNTED, Area, Map};
 use super::landmarks::Landmarks;
-use super::{Layout, PAGE, Ranges, overlap, runs, size};
+use super::{Layout, PAGE, Ranges, overlap, pages_of_file, runs, size};
 use crate::puppets::{Puppets, ROOM};
 use crate::script::Script;
 use crate::trace::Thread;
@@ -83,9 +83,15 @@ impl Receiver {
 
     /// Its locks and its landmarks, after `complete`. `next_file` is the number that the script's next opening will get.
     pub fn give_rest(&self, script: &mut Script, next_file: u32) -> io::Result<()> {
-        // No page can be dropped from a locked area.
-        for (range, flags) in self.map.areas.iter().filter_map(|it| Some((&it.range, it.lock()?))) {
-            script.call(libc::SYS_mlock2, args![range.start, size(range), flags]);
+        // `MADV_DONTNEED` drops no page from a locked area.
+        for (area, flags) in self.map.areas.iter().filter_map(|it| Some((it, it.lock()?))) {
+            script.call(libc::SYS_mlock2, args![area.range.start, size(&area.range), flags]);
+            if flags == 0 && area.file.is_some() && area.is_writable() && !area.is_shared() {
+                for pages in pages_of_file(self.process, &area.range)? {
+                    let advice = libc::MADV_DONTNEED_LOCKED;
+                    script.call(libc::SYS_madvise, args![pages.start, size(&pages), advice]);
+                }
+            }
         }
         let executable = &self.landmarks.executable;
         // The kernel replaces no executable that is mapped, not even by itself.
