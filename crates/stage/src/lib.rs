@@ -28,7 +28,7 @@ use hosted::Stage;
 pub use protocol::activity::{Activity, Change, Denials, Observe, OutputFile};
 pub use protocol::attributes::Attributes;
 pub use protocol::plan::{
-    Exit, FileRange, FileState, Inherited, Input, NamedJobserver, Order, Plan, Report, RingUse,
+    Exit, FileAttributes, FileRange, FileState, Inherited, Input, NamedJobserver, Order, Plan, Report, RingUse,
     StdinFile, UnixPath, UnknownPids, Want, fatal_signal,
 };
 pub use protocol::tmpdir::{TEMPORARY_PLACES, Tmpdir};

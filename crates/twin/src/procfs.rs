@@ -14,7 +14,11 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 
 /// The files of `/proc` claim to be empty, so `std::fs::read` would take them a few bytes at a time.
 pub fn read(path: impl AsRef<Path>) -> io::Result<Vec<u8>> {
-    let (file, mut bytes) = (std::fs::File::open(path)?, Vec::new());
+    read_all(std::fs::File::open(path)?.into())
+}
+
+pub fn read_all(file: OwnedFd) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
     loop {
         bytes.reserve(4096);
         if retry_on_intr(|| rustix::io::read(&file, spare_capacity(&mut bytes)))? == 0 {

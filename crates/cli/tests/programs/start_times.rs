@@ -61,6 +61,34 @@ for name, read in (b'one', lambda: os.pread(file, 999, 0)), (b'two', lambda: os.
     moves(&open_to_all(), code);
 }
 
+/// The file beside it is the kernel's own. Its owner is root once the process has forbidden dumps.
+#[test]
+fn that_file_has_the_owner_and_the_permissions_of_the_kernels() {
+    let code = "
+def look(name):
+    it = os.stat(name := '/proc/self/' + name)
+    return it.st_uid, it.st_gid, it.st_mode, it.st_nlink, it.st_size, it.st_mtime > 0, [os.access(name, how) for how in range(8)]
+pause(); assert look('stat') == look('statm') and look('stat')[0] == os.getuid(), look('stat')
+libc.prctl(4, 0); assert look('stat') == look('statm') and look('stat')[0] != os.getuid(), look('stat')";
+    moves(&open_to_all(), code);
+}
+
+#[test]
+fn a_descriptor_for_it_never_shows_a_later_process_with_that_pid() {
+    let code = "
+child = subprocess.Popen(['sleep', '600']); pause(); file = os.open(f'/proc/{child.pid}/stat', 0)
+assert b'sleep' in os.read(file, 999); child.kill(); child.wait()
+with open('/proc/sys/kernel/ns_last_pid', 'w') as last: last.write(str(child.pid - 1))
+later = subprocess.Popen(['tail', '-f', '/dev/null']); assert later.pid == child.pid
+try: sys.exit(os.pread(file, 999, 0))
+except ProcessLookupError: pass
+finally: later.kill()";
+    let rig = Rig::new();
+    let job = start_by(&rig, rig.command("run"), code);
+    rig.ok(&rig.move_command(COMMAND));
+    job.finish().expect(0, &[]);
+}
+
 #[test]
 fn a_program_stays_while_it_has_the_kernels_own_file_open() {
     stays(&open_to_all(), "file = open('/proc/self/stat')", &["another start time"]);

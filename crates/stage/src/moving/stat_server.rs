@@ -11,12 +11,15 @@ use bytes::Buf;
 use driftline_twin::procfs;
 use driftline_twin::trace::Thread;
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{Access, AtFlags, Mode, OFlags, Stat, accessat, open, openat, statat};
 use rustix::io::Errno;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{
     CapabilitySet, CapabilitySets, LinkNameSpaceType, capabilities, move_into_link_name_space,
     set_capabilities,
 };
 
+use crate::FileAttributes;
 use crate::fuse_wire::{self, *};
 use crate::supervisor::user::User;
 
@@ -29,10 +32,18 @@ struct Server<'a> {
     bare: &'a Path,
     user: &'a User,
     /// By pid, which is also the number of the file.
-    shown: BTreeMap<u32, String>,
+    covered: BTreeMap<u32, Covered>,
     /// For each opening, the line as it was when that was last read from its start.
     lines: BTreeMap<u32, Vec<u8>>,
     openings: u32,
+}
+
+struct Covered {
+    /// The process's own in the bare `/proc`. It never comes to mean a later one with the same pid.
+    directory: OwnedFd,
+    start_time: String,
+    /// Of the kernel's file, when that was last found.
+    attributes: Stat,
 }
 
 /// Only the warden looks names up, and so tells the server what to show.
@@ -51,8 +62,11 @@ pub(super) fn serve(device: &OwnedFd, bare: &Path, user: &User) -> io::Result<()
     if let Some(namespace) = user.namespace() {
         move_into_link_name_space(namespace, Some(LinkNameSpaceType::User))?;
     }
+    // It has a descriptor for each process.
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
     let mut server =
-        Server { bare, user, shown: BTreeMap::new(), lines: BTreeMap::new(), openings: 0 };
+        Server { bare, user, covered: BTreeMap::new(), lines: BTreeMap::new(), openings: 0 };
     loop {
         rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(device, PollFlags::IN)], None))?;
         fuse_wire::serve_one(device, |it| server.answer(it))?;
@@ -62,19 +76,31 @@ pub(super) fn serve(device: &OwnedFd, bare: &Path, user: &User) -> io::Result<()
 impl Server<'_> {
     fn answer(&mut self, request: Request) -> Result<Vec<u8>, Errno> {
         let Request { opcode, node, thread, mut body } = request;
-        let mode = |node| if node == ROOT { libc::S_IFDIR | 0o111 } else { libc::S_IFREG | 0o444 };
         Ok(match opcode {
             INIT => structure(64, &[(0, 7), (4, 31)]),
             LOOKUP if thread == crate::supervisor::cell::WARDEN => {
                 let name = str::from_utf8(body).map_err(|_| Errno::NOENT)?.trim_end_matches('\0');
                 let (pid, shown) = name.split_once('.').ok_or(Errno::NOENT)?;
                 let pid = pid.parse().map_err(|_| Errno::NOENT)?;
-                self.shown.insert(pid, shown.into());
-                let lasting = [(0, pid), (16, FOREVER_SECONDS), (24, FOREVER_SECONDS)];
-                structure(128, &[lasting, [(40, pid), (100, mode(pid)), (104, 1)]].concat())
+                let directory = open(self.bare.join(format!("{pid}")), OFlags::PATH, Mode::empty())?;
+                let attributes = statat(&directory, "stat", AtFlags::empty())?;
+                self.covered.insert(pid, Covered { directory, start_time: shown.into(), attributes });
+                let lasting = vec![(0, pid), (16, FOREVER_SECONDS)];
+                structure(128, &[lasting, FileAttributes::from(attributes).fields(40, pid)].concat())
             }
+            GETATTR if node == ROOT => {
+                structure(104, &[(0, FOREVER_SECONDS), (16, node), (76, libc::S_IFDIR | 0o111), (80, 1)])
+            }
+            // The kernel is not to keep these, since the owner follows the process's ids.
             GETATTR => {
-                structure(104, &[(0, FOREVER_SECONDS), (16, node), (76, mode(node)), (80, 1)])
+                let it = self.covered.get_mut(&node).ok_or(Errno::NOENT)?;
+                it.attributes = statat(&it.directory, "stat", AtFlags::empty()).unwrap_or(it.attributes);
+                structure(104, &FileAttributes::from(it.attributes).fields(16, node))
+            }
+            ACCESS => {
+                let (it, wanted) = (self.covered.get(&node).ok_or(Errno::NOENT)?, body.get_u32_ne());
+                let ask = || accessat(&it.directory, "stat", Access::from_bits_retain(wanted), AtFlags::EACCESS);
+                self.with_rights_of(thread, ask).ok_or(Errno::ACCESS)?.map(|()| Vec::new())?
             }
             STATFS => structure(80, &[(44, libc::NAME_MAX as u32)]),
             OPEN if body.get_i32_ne() & libc::O_ACCMODE == libc::O_RDONLY => {
@@ -99,9 +125,10 @@ impl Server<'_> {
     }
 
     fn line(&self, pid: u32, reader: i32) -> Option<Vec<u8>> {
-        let path = self.bare.join(format!("{pid}/stat"));
-        let mut line = self.with_rights_of(reader, || procfs::read(path))?.ok()?;
-        line.splice(start_time(&line)?, self.shown.get(&pid)?.bytes());
+        let covered = self.covered.get(&pid)?;
+        let read = || procfs::read_all(openat(&covered.directory, "stat", OFlags::RDONLY, Mode::empty())?);
+        let mut line = self.with_rights_of(reader, read)?.ok()?;
+        line.splice(start_time(&line)?, covered.start_time.bytes());
         Some(line)
     }
 

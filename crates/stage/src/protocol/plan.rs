@@ -11,6 +11,7 @@ use bytes::Bytes;
 use driftline_core::{Direction, NodeId};
 use driftline_node::allocation::Allocation;
 use driftline_node::control::JobId;
+use rustix::fs::Stat;
 use serde::{Deserialize, Serialize};
 
 use super::copying::{Copied, Fate, Label, OutputCall};
@@ -133,6 +134,39 @@ impl From<&Metadata> for FileState {
             modified: (file.mtime(), file.mtime_nsec() as u32),
             permissions: file.mode(),
             owners: [file.uid(), file.gid()],
+        }
+    }
+}
+
+/// All that `stat` shows of a file but for its device and its number.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FileAttributes {
+    pub size: u64,
+    pub blocks: u64,
+    pub block_size: u32,
+    /// Of its last use, modification and change, in seconds and nanoseconds.
+    pub times: [(i64, u32); 3],
+    pub mode: u32,
+    pub links: u32,
+    /// A user and a group.
+    pub owners: [u32; 2],
+}
+
+impl From<Stat> for FileAttributes {
+    fn from(it: Stat) -> Self {
+        let times = [
+            (it.st_atime, it.st_atime_nsec as u32),
+            (it.st_mtime, it.st_mtime_nsec as u32),
+            (it.st_ctime, it.st_ctime_nsec as u32),
+        ];
+        Self {
+            size: it.st_size as u64,
+            blocks: it.st_blocks as u64,
+            block_size: it.st_blksize as u32,
+            times,
+            mode: it.st_mode,
+            links: it.st_nlink as _,
+            owners: [it.st_uid, it.st_gid],
         }
     }
 }
