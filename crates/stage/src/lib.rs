@@ -28,8 +28,8 @@ use hosted::Stage;
 pub use protocol::activity::{Activity, Change, Denials, Observe, OutputFile};
 pub use protocol::attributes::Attributes;
 pub use protocol::plan::{
-    Exit, FileAttributes, FileRange, FileState, Inherited, Input, NamedJobserver, Order, Plan, Report, RingUse,
-    StdinFile, UnixPath, UnknownPids, Want, fatal_signal,
+    Directory, Exit, FileAttributes, FileRange, FileState, Inherited, Input, NamedJobserver, Order,
+    Plan, Report, RingUse, StdinFile, UnixPath, UnknownPids, Want, fatal_signal,
 };
 pub use protocol::tmpdir::{TEMPORARY_PLACES, Tmpdir};
 pub use protocol::usage::Usage;
@@ -46,6 +46,7 @@ pub const KIND: &str = "stage";
 pub const WARDEN_ARGUMENT: &str = "warden";
 
 pub fn register(programs: &mut Programs, paths: Paths) {
+    programs.declared_paths = paths.declared().map(Into::into).collect();
     let site = Rc::new(site::Site { paths, roster: programs.roster(), ..Default::default() });
     let its_site = site.clone();
     programs.offer(

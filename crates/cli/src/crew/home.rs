@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use driftline_client::{Node, Stream};
 use driftline_core::Duty;
+use driftline_node::control::Info;
 use driftline_node::users::AT_THE_QUOTA;
 
 use super::failover::{self, Current};
@@ -53,7 +54,11 @@ impl Home {
 
     /// A cordoned node still takes clients, such as this command, but no stages.
     pub fn takes_new_work(&self) -> Result<bool> {
-        Ok(control_beside(&self.socket)?.info(TIMEOUT)?.identity.duty == Duty::Open)
+        Ok(self.info()?.identity.duty == Duty::Open)
+    }
+
+    pub fn info(&self) -> Result<Info> {
+        Ok(control_beside(&self.socket)?.info(TIMEOUT)?)
     }
 
     pub fn make_portable(&self, stream: Stream) -> Portable {

@@ -286,6 +286,11 @@ impl Crew {
         &self.home.node
     }
 
+    /// Those of this command's own node. No line need fail for want of them.
+    pub fn declared_paths(&self) -> Vec<OsString> {
+        self.home.info().map(|it| it.declared_paths).unwrap_or_default()
+    }
+
     /// Whether this command's own node is drained, and `node` is on another machine.
     pub fn is_remote(&self) -> bool {
         !self.home.is_local

@@ -348,6 +348,30 @@ fn the_directory_that_the_caller_has_just_left_looks_as_it_does_to_the_caller() 
     }
 }
 
+/// Only `c` masks `/srv` and the root. `b` masks a disk that leads to nothing in sight, of which it can tell nothing.
+#[test]
+fn so_do_the_directories_on_the_way_to_a_declared_path() {
+    let machines = Machines::new();
+    let prepare = "chown 7:8 /srv; chmod 2751 /srv; touch -d @1000.5 /srv";
+    let line = "P=$(echo vrs/ | rev); stat -c %A:%u:%g:%h:%s:%x:%y:%z $P; \
+                for it in r w x; do test -$it $P; echo $?; done; realpath $P/shared";
+    machines.script(prepare).expect(0, &[]);
+    machines.prefer("c");
+    for (run, shell) in
+        [("root", "bash"), ("run", "setpriv --reuid 65534 --regid 65534 --clear-groups bash")]
+    {
+        let wanted = machines.script(&format!("{shell} -c '{line}'")).expect(0, &[]);
+        let script = format!(
+            "cd /; unset OLDPWD; {run} -v '{line}' 2>/srv/shared/log && grep -q 'started on c' /srv/shared/log"
+        );
+        assert_eq!(machines.script(&script).expect(0, &[]), wanted);
+    }
+    machines.prefer("b");
+    machines
+        .script("run 'stat $(echo lacol/vrs/ | rev)'")
+        .expect(125, &["could not use /srv/local"]);
+}
+
 /// As between two hosts that share the directory.
 #[test]
 fn a_fifo_that_is_opened_both_ways_by_a_hidden_name_is_that_machines_own() {

@@ -268,6 +268,8 @@ pub struct Info {
     pub release: driftline_codec::Release,
     /// The version that it speaks.
     pub protocol: u8,
+    /// Its shared, equal and scratch paths.
+    pub declared_paths: Vec<std::ffi::OsString>,
 }
 
 /// A run of a node, on whose account another keeps or awaits something.

@@ -272,6 +272,7 @@ impl Daemon {
             namesake: self.namesake(),
             release: driftline_codec::Release::ours(),
             protocol: driftline_codec::Version::spoken().number(),
+            declared_paths: self.host.declared_paths().to_vec(),
         }
     }
 

@@ -4,14 +4,14 @@
 //! here must not pass for one that the caller lacks. That has only the ways to what is in sight below it, which is
 //! mounted there again. `mask_server` answers for it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{FileType, MemfdFlags, fstat, memfd_create};
+use rustix::fs::{FileType, MemfdFlags, fstat, lstat, memfd_create};
 use rustix::process::{chroot, fchdir};
 
 use crate::files::mask_server::{self, Entry, Outline};
@@ -20,7 +20,7 @@ use crate::files::sight::{Access, Sight};
 use crate::supervisor::cell::Cell;
 use crate::supervisor::plumbing::{mount_fuse, open_fuse};
 use crate::supervisor::user::User;
-use crate::{Denials, Plan};
+use crate::{Denials, Directory, Plan};
 
 /// The warden's end of the log of what the program was denied.
 pub(crate) struct Mask {
@@ -33,7 +33,8 @@ struct Region {
     access: Access,
     /// What the node has there.
     original: OwnedFd,
-    is_directory: bool,
+    /// That of a directory, or else of a regular file.
+    kind: u32,
 }
 
 impl Mask {
@@ -53,7 +54,8 @@ impl Mask {
         let find = |(path, access): (PathBuf, _)| {
             let original = mounts::find(&path).ok()?;
             let is_directory = FileType::from_raw_mode(fstat(&original).ok()?.st_mode).is_dir();
-            Some(Region { path, access, original, is_directory })
+            let kind = if is_directory { libc::S_IFDIR } else { libc::S_IFREG };
+            Some(Region { path, access, original, kind })
         };
         let regions = Vec::from_iter(sight.regions().into_iter().filter_map(find));
         if regions.is_empty() {
@@ -78,9 +80,8 @@ impl Mask {
         let (mut trees, mut outlines) = (Vec::new(), Vec::new());
         for region in regions {
             trees.push(if region.access == Access::Masked {
-                let kind = if region.is_directory { libc::S_IFDIR } else { libc::S_IFREG };
-                let (device, root) = mount_fuse(kind)?;
-                outlines.push((device, outline(region, regions, sight, plan)));
+                let (device, root) = mount_fuse(region.kind)?;
+                outlines.push((device, outline(region, regions, sight, plan, user)));
                 root
             } else {
                 mounts::clone_tree(&region.original)?
@@ -125,26 +126,33 @@ impl Mask {
 }
 
 /// The ways from a masked directory to the regions below it, and the links on those ways that lead into sight,
-/// as `/bin` and `/var/run` do. Also the directories that a shell looks at, with nothing in them.
-fn outline(top: &Region, regions: &[Region], sight: &Sight, plan: &Plan) -> Outline {
-    let entry = |it: &Region| if it.is_directory { Entry::Directory } else { Entry::File };
+/// as `/bin` and `/var/run` do. Also the directories that the caller has described, with nothing else in them.
+///
+/// Any other way is shown as the node has it. The caller lacks it, or it leads to a path that only this node declares.
+fn outline(top: &Region, regions: &[Region], sight: &Sight, plan: &Plan, user: &User) -> Outline {
     let below = || regions.iter().filter(|it| it.path.starts_with(&top.path));
     let ways = below().flat_map(|it| it.path.ancestors().skip(1));
     let ways = BTreeSet::from_iter(ways.filter(|it| it.starts_with(&top.path)));
     let link = |path: PathBuf| {
         let target = fs::read_link(&path).ok()?;
         let is_in_sight = sight.access(&path.canonicalize().ok()?) != Access::Masked;
-        is_in_sight.then_some((path, Entry::Link(target)))
+        let attributes = lstat(&path).ok().filter(|_| is_in_sight)?.into();
+        Some((path, Entry::Link(target, attributes)))
     };
     let masked = ways.iter().filter(|it| sight.access(it) == Access::Masked);
     let names = masked.flat_map(fs::read_dir).flatten().flatten();
     let links = names.filter(|it| it.file_type().is_ok_and(|it| it.is_symlink()));
-    let ways = ways.iter().map(|it| (Path::to_path_buf(it), Entry::Directory));
-    let others = ways.chain(links.filter_map(|it| link(it.path())));
-    let shells =
-        plan.shells_directories.iter().filter(|it| Path::new(&it.0).starts_with(&top.path));
-    let shells = shells.map(|(path, state)| (path.into(), Entry::Callers(*state)));
-    Outline::new(shells.chain(below().map(|it| (it.path.clone(), entry(it)))).chain(others))
+    let described = plan.callers_directories.iter().map(|(path, it)| (Path::new(path), *it));
+    let mut shown = BTreeMap::from_iter(described.filter(|it| it.0.starts_with(&top.path)));
+    let undescribed = Vec::from_iter(ways.iter().filter(|it| !shown.contains_key(*it)));
+    user.with_file_rights(|| {
+        shown.extend(undescribed.into_iter().filter_map(|&it| Some((it, Directory::at(it)?))));
+    });
+    // Of two entries for one path, the later counts.
+    let hidden = below().map(|it| (it.path.clone(), Entry::Hidden(it.kind)));
+    let hidden = hidden.chain(ways.iter().map(|it| (it.into(), Entry::Hidden(libc::S_IFDIR))));
+    let shown = shown.into_iter().map(|(path, it)| (path.into(), Entry::Directory(it)));
+    Outline::new(hidden.chain(shown).chain(links.filter_map(|it| link(it.path()))))
 }
 
 fn explain(error: io::Error) -> String {

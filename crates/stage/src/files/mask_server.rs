@@ -12,6 +12,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use bytes::Buf;
 use driftline_twin::trace::Thread;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
@@ -22,14 +23,13 @@ use crate::moving::parking::has_only;
 use crate::supervisor::cell::WARDEN;
 use crate::supervisor::inquiry::await_call;
 use crate::system_call::SystemCall;
-use crate::{Denials, FileState};
+use crate::{Denials, Directory, FileAttributes};
 
 pub(super) enum Entry {
-    Directory,
-    /// A directory of the caller's.
-    Callers(FileState),
-    File,
-    Link(PathBuf),
+    Directory(Directory),
+    Link(PathBuf, FileAttributes),
+    /// Of this one the mask knows only the kind, which lets something be mounted on it.
+    Hidden(u32),
 }
 
 /// All that one file system has, in order. So its root comes first, and has the number 1.
@@ -92,16 +92,21 @@ impl Outline {
                 }
                 path
             }
-            (GETATTR, Entry::Directory | Entry::Callers(_) | Entry::Link(_)) => {
+            (GETATTR, Entry::Directory(_) | Entry::Link(..)) => {
                 let fields = [vec![(0, FOREVER_SECONDS)], entry.attributes(16, node)];
                 return Ok(structure(104, &fields.concat()));
             }
-            (READLINK, Entry::Link(target)) => return Ok(target.as_os_str().as_bytes().into()),
+            (ACCESS, _) if thread == WARDEN => return Ok(Vec::new()),
+            (ACCESS, Entry::Directory(it)) => {
+                let is_granted = (&body[..]).get_u32_ne() & !it.access == 0;
+                return is_granted.then(Vec::new).ok_or(Errno::ACCESS);
+            }
+            (READLINK, Entry::Link(target, _)) => return Ok(target.as_os_str().as_bytes().into()),
             // A directory is also opened just to walk on from it.
             (OPENDIR, _) => return Ok(structure(16, &[])),
             (RELEASEDIR, _) => return Ok(Vec::new()),
             (STATFS, _) => return Ok(structure(80, &[(44, libc::NAME_MAX as u32)])),
-            (GETATTR | SETATTR | OPEN | READDIR, _) => path.clone(),
+            (ACCESS | GETATTR | SETATTR | OPEN | READDIR, _) => path.clone(),
             _ => return Err(Errno::NOSYS),
         };
         deny(thread, denied);
@@ -113,20 +118,11 @@ impl Outline {
 impl Entry {
     /// The fields of a `fuse_attr` that begins at this offset.
     fn attributes(&self, offset: usize, node: u32) -> Vec<(usize, u32)> {
-        let mut fields = vec![(0, node), (60, self.mode()), (64, 1)];
-        if let Self::Callers(FileState { size, modified, owners, .. }) = *self {
-            fields.extend([(8, size as u32), (32, modified.0 as u32), (52, modified.1)]);
-            fields.extend([(68, owners[0]), (72, owners[1])]);
-        }
-        fields.into_iter().map(|it| (offset + it.0, it.1)).collect()
-    }
-
-    fn mode(&self) -> u32 {
         match self {
-            Self::Directory => libc::S_IFDIR | 0o755,
-            Self::Callers(state) => libc::S_IFDIR | state.permissions & 0o7777,
-            Self::File => libc::S_IFREG,
-            Self::Link(_) => libc::S_IFLNK | 0o777,
+            Self::Directory(Directory { attributes, .. }) | Self::Link(_, attributes) => {
+                attributes.fields(offset, node)
+            }
+            Self::Hidden(kind) => vec![(offset, node), (offset + 60, *kind), (offset + 64, 1)],
         }
     }
 }

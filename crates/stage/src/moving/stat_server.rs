@@ -82,24 +82,39 @@ impl Server<'_> {
                 let name = str::from_utf8(body).map_err(|_| Errno::NOENT)?.trim_end_matches('\0');
                 let (pid, shown) = name.split_once('.').ok_or(Errno::NOENT)?;
                 let pid = pid.parse().map_err(|_| Errno::NOENT)?;
-                let directory = open(self.bare.join(format!("{pid}")), OFlags::PATH, Mode::empty())?;
+                let directory =
+                    open(self.bare.join(format!("{pid}")), OFlags::PATH, Mode::empty())?;
                 let attributes = statat(&directory, "stat", AtFlags::empty())?;
-                self.covered.insert(pid, Covered { directory, start_time: shown.into(), attributes });
+                self.covered
+                    .insert(pid, Covered { directory, start_time: shown.into(), attributes });
                 let lasting = vec![(0, pid), (16, FOREVER_SECONDS)];
-                structure(128, &[lasting, FileAttributes::from(attributes).fields(40, pid)].concat())
+                structure(
+                    128,
+                    &[lasting, FileAttributes::from(attributes).fields(40, pid)].concat(),
+                )
             }
-            GETATTR if node == ROOT => {
-                structure(104, &[(0, FOREVER_SECONDS), (16, node), (76, libc::S_IFDIR | 0o111), (80, 1)])
-            }
+            GETATTR if node == ROOT => structure(
+                104,
+                &[(0, FOREVER_SECONDS), (16, node), (76, libc::S_IFDIR | 0o111), (80, 1)],
+            ),
             // The kernel is not to keep these, since the owner follows the process's ids.
             GETATTR => {
                 let it = self.covered.get_mut(&node).ok_or(Errno::NOENT)?;
-                it.attributes = statat(&it.directory, "stat", AtFlags::empty()).unwrap_or(it.attributes);
+                it.attributes =
+                    statat(&it.directory, "stat", AtFlags::empty()).unwrap_or(it.attributes);
                 structure(104, &FileAttributes::from(it.attributes).fields(16, node))
             }
             ACCESS => {
-                let (it, wanted) = (self.covered.get(&node).ok_or(Errno::NOENT)?, body.get_u32_ne());
-                let ask = || accessat(&it.directory, "stat", Access::from_bits_retain(wanted), AtFlags::EACCESS);
+                let (it, wanted) =
+                    (self.covered.get(&node).ok_or(Errno::NOENT)?, body.get_u32_ne());
+                let ask = || {
+                    accessat(
+                        &it.directory,
+                        "stat",
+                        Access::from_bits_retain(wanted),
+                        AtFlags::EACCESS,
+                    )
+                };
                 self.with_rights_of(thread, ask).ok_or(Errno::ACCESS)?.map(|()| Vec::new())?
             }
             STATFS => structure(80, &[(44, libc::NAME_MAX as u32)]),
@@ -126,7 +141,8 @@ impl Server<'_> {
 
     fn line(&self, pid: u32, reader: i32) -> Option<Vec<u8>> {
         let covered = self.covered.get(&pid)?;
-        let read = || procfs::read_all(openat(&covered.directory, "stat", OFlags::RDONLY, Mode::empty())?);
+        let read =
+            || procfs::read_all(openat(&covered.directory, "stat", OFlags::RDONLY, Mode::empty())?);
         let mut line = self.with_rights_of(reader, read)?.ok()?;
         line.splice(start_time(&line)?, covered.start_time.bytes());
         Some(line)

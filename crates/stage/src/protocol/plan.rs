@@ -11,7 +11,7 @@ use bytes::Bytes;
 use driftline_core::{Direction, NodeId};
 use driftline_node::allocation::Allocation;
 use driftline_node::control::JobId;
-use rustix::fs::Stat;
+use rustix::fs::{Access, AtFlags, CWD, Stat, accessat, stat};
 use serde::{Deserialize, Serialize};
 
 use super::copying::{Copied, Fate, Label, OutputCall};
@@ -39,8 +39,9 @@ pub struct Plan {
     pub named_fifos: Vec<OsString>,
     /// See [`Sight`](crate::files::sight::Sight).
     pub callers_view: Option<View>,
-    /// The caller's `$PWD` and `$OLDPWD`, which every shell looks at as it starts, and their parents. A mask shows those.
-    pub shells_directories: Vec<(OsString, FileState)>,
+    /// What a mask shows as the caller has it: `$PWD` and `$OLDPWD`, which every shell looks at as it starts, and the
+    /// directories that lead to those and to the declared paths.
+    pub callers_directories: Vec<(OsString, Directory)>,
     /// A worker starts only where the operator has declared its directory. Services of older formats never asked that.
     pub needs_declared_directory: bool,
     pub observe: Observe,
@@ -168,6 +169,24 @@ impl From<Stat> for FileAttributes {
             links: it.st_nlink as _,
             owners: [it.st_uid, it.st_gid],
         }
+    }
+}
+
+/// What a user can find out about one without looking into it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Directory {
+    pub attributes: FileAttributes,
+    /// The bits that `access` grants.
+    pub access: u32,
+}
+
+impl Directory {
+    pub fn at(path: &Path) -> Option<Self> {
+        let attributes = FileAttributes::from(stat(path).ok()?);
+        let each = [Access::READ_OK, Access::WRITE_OK, Access::EXEC_OK].into_iter();
+        let granted = each.filter(|&it| accessat(CWD, path, it, AtFlags::EACCESS).is_ok());
+        let access = Access::from_iter(granted).bits();
+        (attributes.mode & libc::S_IFMT == libc::S_IFDIR).then_some(Self { attributes, access })
     }
 }
 

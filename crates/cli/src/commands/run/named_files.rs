@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Error, anyhow};
-use driftline_stage::{Activity, Denials, PRELOAD_NAME, Plan};
+use driftline_stage::{Activity, Denials, Directory, PRELOAD_NAME, Plan};
 
 use super::scripts;
 use super::words::{self, has};
@@ -31,14 +31,18 @@ pub fn arrange<'a>(
     let is_fifo = |it: &&PathBuf| it.metadata().is_ok_and(|it| it.file_type().is_fifo());
     plan.named_fifos = named.iter().filter(is_fifo).map(Into::into).collect();
     plan.named_files = named.into_iter().map(Into::into).collect();
-    let shells = ["PWD", "OLDPWD"].into_iter().filter_map(env::var_os);
-    let shells =
-        shells.flat_map(|it| Vec::from_iter(Path::new(&it).ancestors().map(OsString::from)));
-    let state = |path| Some((&fs::metadata(&path).ok().filter(|it| it.is_dir())?).into());
-    plan.shells_directories = shells.filter_map(|it| Some((it.clone(), state(it)?))).collect();
     let mut texts =
         scripts.iter().map(Vec::as_slice).filter(|it| scripts::is_short(it)).chain([line]);
     texts.any(|it| has(it, "mkfifo") && !has(it, "TMPDIR") && !has(it, "mktemp"))
+}
+
+/// See [`Plan::callers_directories`].
+pub fn describe_directories(declared: &[OsString]) -> Vec<(OsString, Directory)> {
+    let shells = Vec::from_iter(["PWD", "OLDPWD"].into_iter().filter_map(env::var_os));
+    let ways = declared.iter().flat_map(|it| Path::new(it).ancestors().skip(1));
+    let all =
+        BTreeSet::from_iter(shells.iter().flat_map(|it| Path::new(it).ancestors()).chain(ways));
+    all.into_iter().filter_map(|it| Some((it.into(), Directory::at(it)?))).collect()
 }
 
 /// For a stage whose line makes a FIFO, which may be in any directory that it works in or names.
