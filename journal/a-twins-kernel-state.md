@@ -93,7 +93,7 @@ Pools, git, a removed library, a removed program, a private mapping of 40 MiB an
 A file that root had taken over, and one in a directory that root had closed, kept the stage where it was. A root's file or a link that was put at the old path was not opened.
 
 **One difference was found, which CRIU has too.** `ftruncate` drops a private mapping's pages even if they are locked, and they then follow the file again. Locking the area on the target copies them all.
-`likeness::a_locked_private_mapping_still_follows_a_file_that_was_emptied` is expected to fail.
+The last section has the fix.
 
 **A wrong guess:** a process's executable is read only in the first stop, so a file that takes its name later seemed able to become the twin's. The inventory notices that, and the move goes by CRIU.
 
@@ -103,3 +103,16 @@ In later gaps of 3 s, samples found the processes waiting for a core, for `synch
 so one slow move makes twice as long a silence. A stall of the machine is therefore the likely cause, but no silence of 60 s was caught.
 
 Two planted bugs, which left out the waiting pages and the locks, each failed `a_twin_has_the_files_that_have_no_name_or_a_forbidding_mode_and_its_locked_memory`. `scripts/move-faults 20` broke no promise in 26 cases.
+
+## A locked private mapping
+
+The difference above is fixed, by both ways of moving. The copy is right until it is locked, so the target lists the pages that the restored area does not own, locks it, and drops those again with `MADV_DONTNEED_LOCKED` (`pages_of_file`).
+That takes Linux 5.18. An older target fails the call, and so refuses only a program that has such a page.
+
+| option | outcome |
+| --- | --- |
+| Lock the area before it gets its access | Not built. By reading, `mprotect` copies the pages of a locked area that becomes writable. |
+| Lock it with `MLOCK_ONFAULT` | Not built. The flag shows, and the pages of a later `mremap` would differ. |
+| Refuse the move | Not needed. It would have taken the same look at the pages. |
+
+Test: `likeness::a_locked_private_mapping_still_follows_a_file_that_was_cut_short`, with a page that keeps its copy, two that follow the file and one that is written again.

@@ -68,3 +68,10 @@ Test: `start_times::a_stage_fails_if_the_server_of_those_files_dies`.
 On a node without FUSE, a `grep` that had moved many times was refused for good, as if it had read its `/proc/PID/stat`. `RESOLVE_CACHED` gives `EAGAIN` for a name that is not cached, but also if any mount on the machine changes during the walk.
 Beside three loops of `unshare -m`, 28 of 20,000 lookups of a cached name failed so, up to 10 times in a row. Without them none did. A failed control marked every process as looked up, and a failed lookup could hide one that was.
 Each is now tried 64 times. That is a threshold, but the kernel gives no way to tell the two cases apart. The refusal itself was not reproduced, in 24 runs.
+
+## The covered file's attributes
+
+Both things that the independent test left had one cause: the server knew a process only by its pid. It now opens the process's directory in its bare `/proc` when the warden covers the file, and reads and answers `stat` and `access` through that.
+The kernel ties such a descriptor to the process and not to its number. The attributes are not cached, since the owner follows `setuid` and `PR_SET_DUMPABLE`. To compare start times instead would have spared a descriptor for each process, but they count only in hundredths of a second.
+
+The file's device and its `statfs` are still those of FUSE, which no server can choose. Tests: `start_times::that_file_has_the_owner_and_the_permissions_of_the_kernels`, against the uncovered `statm` beside it, and `a_descriptor_for_it_never_shows_a_later_process_with_that_pid`.

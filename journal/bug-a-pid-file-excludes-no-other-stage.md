@@ -114,3 +114,15 @@ In a cluster with another machine, none of these ended a line, before or after m
 
 One thing did. A stage that had listed `/proc` on a node that masks files had seen a server with pid 5. It moved to a node that needs no mask, looked that pid up, and was killed. The pids of both servers now always count as the stage's own,
 so a lock that names pid 4 or 5 of another machine is not noticed, as one that names 1 to 3 never was. Test: `pids::a_line_may_look_for_the_servers_that_it_has_listed_on_another_node`.
+
+### Another look for a cure
+
+None was found, and none of these was built.
+
+| option | why not |
+| --- | --- |
+| A second filter that reports lookups, added when a static program starts | A process can have only one listener, and the stage's has it. Its children would keep the filter too. |
+| Trace each static program's calls | A debugger could no longer attach, and each of Go's threads would stop at every call. |
+| Look in the kernel's cache for failed lookups, as for [start times](bug-a-move-changed-a-start-time.md) | procfs keeps no entry for a name that is missing. The program would have acted by then. |
+
+Nor would any of them help a program that lists all processes, since no call names the pid that it wants.

@@ -84,3 +84,17 @@ caller's answer, whoever makes it. To tell a shell's own call from `test -d` was
 | **Refuse an undeclared directory** | The user chooses an absolute path, but gets the directory by accident. A field in the plan, absent from stored ones, leaves old services as they were. |
 
 Only the last was built. It refuses on a cluster of one machine too, unless that shares `/` as under `up`, since machines can join later.
+
+## The way to a declared path
+
+A masked directory such as `/srv`, above a shared `/srv/data`, had mode 755, root as its owner and times of 1970. `test -w` of any masked directory was true, because the kernel takes a FUSE server's silence about `access` for consent.
+
+| option | outcome |
+| --- | --- |
+| Deny `stat` of it | Not built. `realpath` of every shared file looks at each parent. |
+| Show the node's own directory | It is another machine's in place of the caller's. It is used only where the caller has described none: it lacks that directory, or only the other node declares the path below. |
+| Ask the caller when the program looks | Not built. A job has no caller by then. |
+| **The plan carries the caller's** | Chosen, as for `$OLDPWD`. `run` learns the declared paths from its own node, which costs one more request on that machine. That was not timed. |
+
+The caller also sends what `access` grants it, which covers access control lists. The kernel's own check of the modes would have shut a user out whom only such a list admits. What is shown is the state at the line's start.
+A masked mount that leads to nothing in sight now denies `stat` too. Test: `machines::so_do_the_directories_on_the_way_to_a_declared_path`.
