@@ -113,3 +113,15 @@ The tests of `machines::`, `cleanup::` and two of `reporting::`, and one second 
 which is the longest test of faults and has failed by chance. That they were the cause is not shown. Each now takes a turn, and no limit, workload or seed changed.
 
 A failing test of the binary now prints the end of each node's log. For a failed step that is no test binary, the summary has the last 25 lines, because an audit's reason was once lost.
+
+## Deadlines are asserted alone
+
+A loss is reported after 4.4 s, and the tests allow the promised 5. In a run of all benches, the latest error of each came after 3.8 to 4.5 s. So each such test has about 0.6 s to spare.
+They ran beside `programs`, whose mounts, cgroups and dumps take the kernel's locks. Those of `clients` also shared their process and cores with tests that starve nodes or flood a network on purpose.
+
+On ten cores that also ran the benches, `networks::a_cut_of_data_alone_fails_an_idle_stream_too` had its error after 5.7 s. In 48 runs with only copies of itself for company, none came after more than 4.45 s.
+The late run had no trace. It has the shape of [a known failure on crowded cores](bug-one-slow-answer-passed-for-a-queue.md), which is still open in the product.
+
+The benches, and the 32 other tests that assert such a deadline, now have the machine to themselves. No limit, workload or seed changed.
+`programs` has two of the cores that came free, and `clients` runs eight tests at once in place of six, since it used only about 3.5 of its ten cores with ten.
+To run every lane alone was not tried: their times add up to about half an hour.

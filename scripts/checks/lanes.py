@@ -9,29 +9,34 @@ from .steps import Step
 # The cores of each lane, in the order in which lanes start: the longest first. The numbers come from
 # journal/tests-in-lanes.md. `benches` runs one bench for every five of its cores.
 CORES = {
-    "benches": 12,
-    "programs": 10,
+    "programs": 12,
     "clients": 10,
     "arbiter": 6,
-    "end_to_end": 6,
+    "narrow": 2,
     "rehearsal": 4,
     "daemons": 4,
-    "rest": 4,
     "sockets": 8,
-    "narrow": 2,
-    # It times every move and call of a whole cluster under faults, so on up to 32 cores it runs alone.
+    "end_to_end": 6,
+    "rest": 4,
+    # These hold nodes to promised deadlines, which one stall of half a second can break, and lanes share the
+    # kernel's locks. So on up to 32 cores each runs alone.
+    "benches": 32,
+    "timed": 32,
     "audit": 32,
 }
 
 # Tests that leave their binary's lane for another: the lane that they leave, what their names contain, and
-# the lane that they join.
+# the lane that they join. The first entry that fits a test decides.
 APART = [
+    ("clients", "[timed]", "timed"),
+    ("programs", "_in_time", "timed"),
+    ("end_to_end", "_in_time", "timed"),
+    # Even another bench's start can stall it.
+    ("benches", "campaigns::service_is_back_within_five_seconds_of_healing", "timed"),
     # They use the cores that shorter lanes leave.
     ("programs", "sockets::", "sockets"),
     # For two minutes its wire is a thread of the test's own process.
     ("clients", "networks::a_large_write_and_a_move_share_a_narrow_link", "narrow"),
-    # One stall of half a second fails it, and lanes share the kernel's locks.
-    ("benches", "campaigns::service_is_back_within_five_seconds_of_healing", "audit"),
 ]
 
 

@@ -67,7 +67,7 @@ class Runner:
         return self.record(step.name, not problem, began, output)
 
     def record(self, name: str, passed: bool, began: float, output: str) -> bool:
-        failed = [line.split()[1] for line in output.splitlines() if _is_failed_test(line)]
+        failed = [line.split()[-3] for line in output.splitlines() if _is_failed_test(line)]
         reasons = _reasons(output) or _last_lines(output)
         result = Result(name, passed, began, time.monotonic(), failed, reasons)
         with self._lock:

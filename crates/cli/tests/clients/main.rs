@@ -36,10 +36,12 @@ mod services;
 
 use libtest_mimic::{Arguments, Trial};
 
-/// Makes a module's `TESTS` of the functions named.
+/// Makes a module's `TESTS` of the functions named. One that holds nodes to a promised deadline is marked
+/// `#[timed]`, and `scripts/test` runs those with the machine to themselves.
 macro_rules! tests {
-    ($($name:ident,)*) => {
-        pub const TESTS: &[(&str, fn())] = &[$((concat!(module_path!(), "::", stringify!($name)), $name),)*];
+    ($($(#[$kind:ident])? $name:ident,)*) => {
+        pub const TESTS: &[(&str, &str, fn())] =
+            &[$((concat!(module_path!(), "::", stringify!($name)), concat!($(stringify!($kind))?), $name),)*];
     };
 }
 use tests;
@@ -59,7 +61,7 @@ fn main() -> std::io::Result<()> {
     security::register_users()?;
     let mut arguments = Arguments::from_args();
     // Each test has a cluster of its own.
-    arguments.test_threads.get_or_insert(6);
+    arguments.test_threads.get_or_insert(8);
     let all = [
         rolling::TESTS,
         services::register::TESTS,
@@ -106,7 +108,7 @@ fn main() -> std::io::Result<()> {
         security::stolen::TESTS,
         security::users::TESTS,
     ];
-    let trial = |(name, test): (&'static str, fn())| {
+    let trial = |(name, kind, test): (&'static str, &str, fn())| {
         Trial::test(name.trim_start_matches("clients::"), move || {
             let rounds = match name {
                 _ if name.contains("rolling") => rolling::NODES,
@@ -117,6 +119,7 @@ fn main() -> std::io::Result<()> {
             rig::within_patience(rounds, test);
             Ok(())
         })
+        .with_kind(kind)
     };
     libtest_mimic::run(&arguments, all.concat().into_iter().map(trial).collect()).exit()
 }

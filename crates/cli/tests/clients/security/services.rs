@@ -19,7 +19,7 @@ crate::tests! {
     another_user_can_neither_see_nor_change_it,
     it_stays_within_its_users_quotas,
     a_user_cannot_fill_a_nodes_disk_with_them,
-    one_that_a_stolen_node_planted_is_deleted,
+    #[timed] one_that_a_stolen_node_planted_is_deleted,
     a_made_up_worker_cannot_report_to_another_users_service,
     a_node_takes_no_peers_word_for_an_administrator_even_after_a_restart,
     made_up_messages_to_its_leader_do_not_grow_a_node,

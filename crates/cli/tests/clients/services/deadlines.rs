@@ -9,12 +9,12 @@ use driftline_faults::{Cut, Traffic};
 use super::*;
 
 crate::tests! {
-    clients_of_servers_hear_in_time_when_the_leader_fails,
-    clients_of_servers_hear_in_time_when_a_workers_node_fails,
-    clients_hear_in_time_of_a_node_that_is_killed,
-    clients_hear_in_time_of_a_node_that_is_paused,
-    clients_hear_in_time_of_a_node_that_is_cut_off,
-    a_door_that_is_cut_off_with_another_controller_and_no_worker_resets_in_time,
+    #[timed] clients_of_servers_hear_in_time_when_the_leader_fails,
+    #[timed] clients_of_servers_hear_in_time_when_a_workers_node_fails,
+    #[timed] clients_hear_in_time_of_a_node_that_is_killed,
+    #[timed] clients_hear_in_time_of_a_node_that_is_paused,
+    #[timed] clients_hear_in_time_of_a_node_that_is_cut_off,
+    #[timed] a_door_that_is_cut_off_with_another_controller_and_no_worker_resets_in_time,
 }
 
 const DEADLINE: Duration = Duration::from_secs(5);

@@ -14,9 +14,9 @@ crate::tests! {
     a_drain_waits_for_a_node_that_cannot_save_its_copy,
     a_copy_that_cannot_be_saved_stands_for_no_zone,
     names_that_cannot_be_saved_keep_no_new_service_out,
-    one_ends_with_its_caller_on_a_drained_node,
+    #[timed] one_ends_with_its_caller_on_a_drained_node,
     its_leader_finds_a_caller_on_a_drained_node,
-    and_one_whose_homes_are_off_on_another_node_of_its_machine,
+    #[timed] and_one_whose_homes_are_off_on_another_node_of_its_machine,
 }
 
 fn a_drain_closes_the_door_and_waits_and_the_door_comes_back() {

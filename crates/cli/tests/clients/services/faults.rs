@@ -15,7 +15,7 @@ crate::tests! {
     known_issue_a_worker_that_dies_with_its_leader_is_replaced_in_time,
     another_node_of_the_machine_opens_a_door_whose_nodes_are_all_dead,
     but_not_one_that_a_drain_has_closed,
-    it_outlives_its_leader_and_a_door_comes_back_with_an_empty_disk,
+    #[timed] it_outlives_its_leader_and_a_door_comes_back_with_an_empty_disk,
     a_leader_that_is_cut_off_starts_nothing_and_the_surplus_retires,
     it_survives_a_crash_of_every_node_and_of_the_arbiter,
     a_node_that_was_down_undoes_neither_a_scaling_nor_a_removal,

@@ -12,7 +12,7 @@ use rustix::process::Signal;
 use super::*;
 
 crate::tests! {
-    a_slow_answer_of_the_arbiter_keeps_no_copy_from_its_leader,
+    #[timed] a_slow_answer_of_the_arbiter_keeps_no_copy_from_its_leader,
     one_whose_node_crashes_as_it_is_made_is_named,
     or_is_removed_if_the_machine_has_another_node,
 }
