@@ -18,8 +18,6 @@ use crate::wire::Message;
 
 /// A small cluster is asked all at once, so that the straggler's first read gets the answer.
 const FIRST_NODES: usize = 16;
-/// The rest are asked slowly, since each may need a new link.
-const NODES_PER_TICK: usize = 2;
 
 /// Inboxes of which no copy has been found, each with a digest of the trails that have.
 type Traces = BTreeMap<InboxId, u64>;
@@ -42,7 +40,7 @@ impl Census {
     pub fn tick(&mut self, cx: &mut Context, endpoints: &Endpoints) {
         self.0.take_if(|round| round.is_void(cx));
         match &mut self.0 {
-            Some(round) => round.ask(cx, NODES_PER_TICK),
+            Some(round) => round.ask(cx, cx.roster.asked_per_tick()),
             None => self.0 = Round::begin(cx, endpoints.references.sought_among_the_dead(cx), None),
         }
     }

@@ -57,6 +57,12 @@ impl FromIterator<(NodeId, Zone)> for Roster {
 }
 
 impl Roster {
+    /// How many nodes a search of them all asks on each slow tick. Each may need a new link, so they are
+    /// few, but a turn of the roster takes 64 ticks at most.
+    pub(crate) fn asked_per_tick(&self) -> usize {
+        self.nodes().len().div_ceil(64).max(2)
+    }
+
     pub fn with_duties(mut self, duties: impl IntoIterator<Item = (NodeId, Duty)>) -> Self {
         self.duties.extend(duties);
         self.duties.retain(|_, duty| *duty != Duty::Open);

@@ -7,9 +7,6 @@ use super::tether::Tether;
 use crate::context::Context;
 use crate::wire::Message;
 
-/// All the stragglers of a node ask the same few, since each may need a new link.
-const NODES_PER_TICK: usize = 2;
-
 #[derive(Default)]
 pub(super) struct Roaming {
     /// The place in the roster of the next node to ask.
@@ -22,9 +19,11 @@ impl Roaming {
         if at_dead_end.is_empty() {
             return;
         }
-        let turn = cx.roster.nodes().skip(self.next).take(NODES_PER_TICK);
+        // All the stragglers of a node ask the same few.
+        let count = cx.roster.asked_per_tick();
+        let turn = cx.roster.nodes().skip(self.next).take(count);
         let nodes = Vec::from_iter(turn.filter(|&node| node != cx.id).chain([cx.id]));
-        self.next += NODES_PER_TICK;
+        self.next += count;
         if self.next >= cx.roster.nodes().len() {
             self.next = 0;
         }

@@ -85,6 +85,22 @@ fn a_large_cluster_is_asked_a_few_nodes_at_a_time() {
     assert_lost(s, &[pipe.elsewhere]);
 }
 
+/// At two nodes a tick its two rounds would take a minute. The checks of `finish` cannot count so many nodes.
+#[test]
+fn a_larger_one_is_asked_faster_and_each_node_only_twice() {
+    const NODES: usize = 256;
+    let mut s = Scenario::new(NODES);
+    let pipe = s.shared_pipe();
+    let deaths = [0, pipe.standby].map(|it| s.strike(Fault::PowerLoss(it)));
+    s.run(LONG);
+    deaths.into_iter().for_each(|death| s.heal(death));
+    s.run(PROMISED);
+    assert_eq!(s.read(pipe.elsewhere, 64), Err(CallError::CutOff));
+    s.run(32 * SECOND);
+    assert!(s.delivered(frames("census")) <= 2 * NODES);
+    assert_eq!(s.read(pipe.elsewhere, 64), Err(CallError::Lost));
+}
+
 /// The reader's known copies have handed its bytes on and restarted. Their successors are paused, and
 /// have left the roster. Returns the pauses and their machines too.
 fn handed_to_paused_nodes() -> (Scenario, End, [FaultId; 2], [Machine; 2]) {
