@@ -19,6 +19,6 @@ pub use cluster::{Cluster, NodeInfo, allow_many_files};
 pub use dir::{ClusterDir, Tenancy};
 pub use error::{ClusterError, Doing};
 pub use plan::{ArbiterKind, PORT_DEFAULT, Plan, ZONES};
-pub use reach::{Asked, Member};
+pub use reach::{Asked, Member, PLACE_FOR_MAX, PLACES};
 pub use reception::Reception;
 pub use zone::{Span, Zone};

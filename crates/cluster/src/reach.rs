@@ -16,9 +16,9 @@ use crate::dir::{ClusterDir, rank};
 use crate::error::ClusterError;
 
 /// How many nodes are asked at once...
-const PLACES: usize = 32;
+pub const PLACES: usize = 32;
 /// ...not counting those that have kept us waiting this long, or a dead rack would hold up the rest.
-const PLACE_FOR_MAX: Duration = Duration::from_millis(125);
+pub const PLACE_FOR_MAX: Duration = Duration::from_millis(125);
 /// How long a conversation waits for one of the user's connections to be free.
 const CROWDED_FOR_MAX: Duration = Duration::from_secs(2);
 const STACK_BYTES: usize = 256 << 10;

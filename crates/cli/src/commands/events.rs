@@ -74,7 +74,7 @@ impl Args {
         survey::members(dir, &self.nodes)?;
         let mut feed = Feed {
             only: self.nodes,
-            board: Switchboard::new(dir)?,
+            board: Switchboard::lasting(dir)?,
             roster: roster(dir)?,
             watched: BTreeSet::new(),
             denying: BTreeSet::new(),

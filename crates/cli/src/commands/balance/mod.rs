@@ -100,14 +100,15 @@ impl Balancer<'_> {
     }
 
     fn step(&mut self) -> Result<()> {
-        let now = self.began.elapsed();
+        let (now, is_behind) = (self.began.elapsed(), self.board.waiting().next().is_some());
         for planned in self.policy.plan(now) {
             let [from, to] = [planned.from, planned.to].map(|it| self.names[&it].clone());
             let request = Request::Move { process: planned.process, target: planned.to };
             self.ask(&from, request, Question::Move(planned, to))?;
         }
         self.give_up_the_silent(now)?;
-        for node in self.policy.next_to_ask(now, &mut rand::rng()) {
+        let to_ask = (!is_behind).then(|| self.policy.next_to_ask(now, &mut rand::rng()));
+        for node in to_ask.unwrap_or_default() {
             let name = self.names[&node].clone();
             let mut open = self.lines.get(&name).into_iter().flat_map(|it| it.open.values());
             if !open.any(|it| matches!(it.0, Question::Load(_))) {
@@ -127,6 +128,11 @@ impl Balancer<'_> {
 
     /// A long move is awaited while its source reports its load. One that is no longer open is not asked for that.
     fn give_up_the_silent(&mut self, now: Duration) -> Result<()> {
+        // What waits for a line has yet to be asked.
+        for name in self.board.waiting() {
+            let open = self.lines.get_mut(name).into_iter().flat_map(|it| it.open.values_mut());
+            open.for_each(|(_, since)| *since = now);
+        }
         let is_overdue = |(question, since): &(Question, Duration)| {
             *since + TIMEOUT < now
                 && !matches!(question, Question::Move(it, _) if self.names.contains_key(&it.from))
@@ -201,6 +207,29 @@ mod tests {
     use driftline_core::{Id, ProcessId};
 
     use super::*;
+    use crate::switchboard::gateway::Gateway;
+
+    #[test]
+    fn more_nodes_are_swept_than_a_user_may_have_tunnels() {
+        let gateway = Gateway::start(0);
+        let (policy, names, lines) = Default::default();
+        let (format, board) = (Format { json: true }, Switchboard::new(&gateway.dir).unwrap());
+        let mut balancer = Balancer { format, began: Instant::now(), policy, board, names, lines };
+        let node = |number| Identity {
+            id: NodeId(number),
+            name: format!("n{number}"),
+            zone: String::new(),
+            address: ([127, 0, 0, 1], 1).into(),
+            duty: driftline_core::Duty::Open,
+        };
+        balancer.on_roster((0..600).map(node).collect());
+        while gateway.seen().reached.len() < 600 {
+            assert!(balancer.began.elapsed() < 2 * TIMEOUT, "some nodes are never asked");
+            balancer.step().unwrap();
+        }
+        assert!(gateway.seen().most_lines <= 256, "{}", gateway.seen().most_lines);
+        assert!(balancer.lines.values().all(|it| !it.has_failed));
+    }
 
     #[test]
     fn a_move_is_given_up_once_its_silent_source_has_left_the_roster() {

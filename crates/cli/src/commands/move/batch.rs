@@ -130,7 +130,7 @@ fn follow(
 ) -> Result<()> {
     while !open.is_empty() {
         let Some((node, heard)) = board.next(Instant::now() + TIMEOUT)? else {
-            if open.keys().any(|node| is_still_at_work(dir, node)) {
+            if open.keys().any(|node| board.is_connected(node) && is_still_at_work(dir, node)) {
                 continue;
             }
             break;
