@@ -1,19 +1,19 @@
 //! Tunnels, by which a control client of one node becomes a control client of another.
 //!
 //! A tunnel is a connection like a link's, whose greeting names the user for whom it is made. After the
-//! welcome it carries the bytes of a Unix socket at each end, unread. Tunnels have a thread of their
-//! own, started for the first, so that a listing of 2,000 nodes costs the daemon's loop no handshakes.
+//! welcome it carries the bytes of a Unix socket at each end, unread. Tunnels have a few threads of
+//! their own, started as they are needed, so that a listing of 2,000 nodes costs the daemon's loop no handshakes.
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind, Write};
 use std::mem::{self, MaybeUninit};
-use std::sync::Weak;
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use driftline_arbiter::{Entry, Ration};
-use driftline_core::{NodeId, Shares};
+use driftline_core::NodeId;
 use mio::net::UnixStream;
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
 use socket2::{SockRef, TcpKeepalive};
@@ -22,6 +22,7 @@ use tracing::{debug, error};
 use super::connection::Connection;
 use super::fault::Fault;
 use super::handshake::{Errand, Handshake, Introduction, Progress};
+use super::places::{Place, Places, TUNNELS_MAX};
 use super::session::{Received, Scratch, TURN_BYTES};
 use crate::control::{Departing, Refusal};
 use crate::liveness::Interrupter;
@@ -30,10 +31,10 @@ use crate::sys;
 use crate::tcp::unless_blocked;
 use crate::users::Owner;
 
-/// Enough for a few watchers of every node of a large cluster.
-const TUNNELS_MAX: usize = 8192;
-const TUNNELS_OF_A_USER_MAX: usize = 512;
-const TUNNELS_OF_USERS_MAX: usize = TUNNELS_MAX / 2;
+/// A tunnel costs its thread four times what it costs the loop, so more threads would only wait for that.
+const THREADS_MAX: usize = 4;
+/// Another is started once each has this many tunnels.
+const TUNNELS_OF_A_BUSY_THREAD: usize = 4;
 /// Each handshake takes time from the loop of the node that is dialled.
 const DIALS_AT_ONCE: u32 = 100;
 const DIAL_GAP: Duration = Duration::from_millis(10);
@@ -52,12 +53,20 @@ const READS_PER_TURN: usize = 4;
 const READ_BYTES: usize = TURN_BYTES;
 const NEAR_BUFFER_BYTES: usize = 1 << 20;
 
-/// The daemon's hold on the thread, which ends with it.
+/// The daemon's hold on the threads, which end with it.
 #[derive(Default)]
 pub(super) struct Tunnels {
-    thread: Option<(Sender<Tunnel>, Waker)>,
+    threads: Vec<Thread>,
+    places: Places,
     /// Of each user who has a quota, to each node.
     dials: HashMap<(u32, NodeId), Ration>,
+}
+
+struct Thread {
+    orders: Sender<Tunnel>,
+    waker: Waker,
+    /// Each of its tunnels has a weak reference to this.
+    tally: Arc<()>,
 }
 
 pub(super) enum Way<'a> {
@@ -99,6 +108,9 @@ struct Tunnel {
     /// The relay of the link whose detour it takes. The kernel of a relay that has stopped keeps the
     /// connection open, so the tunnel ends when that link does.
     relay: Option<Weak<NodeId>>,
+    tally: Weak<()>,
+    /// Once its thread has admitted it.
+    place: Option<Place>,
     state: State,
 }
 
@@ -144,11 +156,8 @@ impl Tunnels {
         match dialled.or_else(|error| spare.dial(us, Some(error.to_string()))) {
             Ok(handshake) => {
                 let us = Box::new(us.clone());
-                self.add(Tunnel {
-                    user: (!is_admin).then_some(user.uid),
-                    relay,
-                    state: State::Dialling { handshake, us, client, spare },
-                });
+                let state = State::Dialling { handshake, us, client, spare };
+                self.add((!is_admin).then_some(user.uid), relay, state);
             }
             Err(error) => client.turn_back(error),
         }
@@ -157,11 +166,7 @@ impl Tunnels {
     /// Returns the socket at which the visitor's requests come out.
     pub fn accept(&mut self, far: Box<Connection>) -> io::Result<UnixStream> {
         let (ours, theirs) = UnixStream::pair()?;
-        self.add(Tunnel {
-            user: None,
-            relay: None,
-            state: State::Open(Splice::new(ours, far, Vec::new())?),
-        });
+        self.add(None, None, State::Open(Splice::new(ours, far, Vec::new())?));
         Ok(theirs)
     }
 
@@ -172,35 +177,41 @@ impl Tunnels {
         self.dials.entry((uid, to)).or_insert(Ration::new(DIALS_AT_ONCE, DIAL_GAP)).allows_one()
     }
 
-    fn add(&mut self, tunnel: Tunnel) {
-        if self.thread.is_none() {
-            match Digger::start() {
-                Ok(started) => self.thread = Some(started),
-                Err(error) => return tunnel.refuse(error),
+    fn add(&mut self, user: Option<u32>, relay: Option<Weak<NodeId>>, state: State) {
+        let mut tunnel = Tunnel { user, relay, tally: Weak::new(), place: None, state };
+        let load = |thread: &Thread| Arc::weak_count(&thread.tally);
+        let are_busy = self.threads.iter().all(|it| load(it) >= TUNNELS_OF_A_BUSY_THREAD);
+        if are_busy && self.threads.len() < THREADS_MAX {
+            match Digger::start(self.places.clone()) {
+                Ok(started) => self.threads.push(started),
+                Err(error) if self.threads.is_empty() => return tunnel.refuse(error),
+                Err(_) => {}
             }
         }
-        if let Some((sender, waker)) = &self.thread
-            && (sender.send(tunnel).is_err() || waker.wake().is_err())
-        {
-            self.thread = None;
+        self.threads.sort_by_cached_key(load);
+        let Thread { orders, waker, tally } = &self.threads[0];
+        tunnel.tally = Arc::downgrade(tally);
+        if orders.send(tunnel).is_err() || waker.wake().is_err() {
+            self.threads.remove(0);
         }
     }
 }
 
 impl Drop for Tunnels {
     fn drop(&mut self) {
-        if let Some((sender, waker)) = self.thread.take() {
-            drop(sender);
+        for Thread { orders, waker, .. } in self.threads.drain(..) {
+            drop(orders);
             waker.wake().ok();
         }
     }
 }
 
-/// The thread's side.
+/// A thread's side.
 struct Digger {
     poll: Poll,
     orders: Receiver<Tunnel>,
     tunnels: HashMap<Token, Tunnel>,
+    places: Places,
     tokens_used: usize,
     ready: Rota<Token>,
     scratch: Scratch,
@@ -208,7 +219,7 @@ struct Digger {
 }
 
 impl Digger {
-    fn start() -> io::Result<(Sender<Tunnel>, Waker)> {
+    fn start(places: Places) -> io::Result<Thread> {
         let (poll, (sender, orders)) = (Poll::new()?, mpsc::channel());
         let waker = Waker::new(poll.registry(), WAKE)?;
         let (tunnels, scratch) = Default::default();
@@ -216,15 +227,16 @@ impl Digger {
             poll,
             orders,
             tunnels,
+            places,
             tokens_used: 0,
             ready: Rota::default(),
             scratch,
             interrupter: None,
         };
         thread::Builder::new().name("tunnels".into()).spawn(move || {
-            digger.run().unwrap_or_else(|error| error!("lost every tunnel: {error}"));
+            digger.run().unwrap_or_else(|error| error!("lost a thread's tunnels: {error}"));
         })?;
-        Ok((sender, waker))
+        Ok(Thread { orders: sender, waker, tally: Arc::new(()) })
     }
 
     fn run(mut self) -> io::Result<()> {
@@ -260,7 +272,8 @@ impl Digger {
 
     fn admit(&mut self, mut tunnel: Tunnel) {
         self.beware_of(tunnel.user);
-        if !self.has_place_for(tunnel.user) {
+        tunnel.place = tunnel.place.or_else(|| self.places.take(tunnel.user));
+        if tunnel.place.is_none() {
             return tunnel.refuse("this node has too many tunnels open");
         }
         self.tokens_used += 1;
@@ -276,16 +289,6 @@ impl Digger {
         }
     }
 
-    fn has_place_for(&self, user: Option<u32>) -> bool {
-        let users = || self.tunnels.values().filter_map(|tunnel| tunnel.user);
-        let is_within_bounds = |user| {
-            let theirs = users().filter(|&it| it == user).count();
-            theirs < TUNNELS_OF_A_USER_MAX
-                && Shares::of(TUNNELS_OF_USERS_MAX as u64).has_one_for(theirs, users().count())
-        };
-        self.tunnels.len() < TUNNELS_MAX && user.is_none_or(is_within_bounds)
-    }
-
     /// Any read or close of a user's socket may close one that they have passed.
     fn beware_of(&self, user: Option<u32>) {
         if let (Some(_), Some(interrupter)) = (user, &self.interrupter) {
@@ -295,13 +298,13 @@ impl Digger {
 
     fn advance(&mut self, token: Token) {
         self.beware_of(self.tunnels.get(&token).and_then(|tunnel| tunnel.user));
-        if let Some(Tunnel { user, relay, state }) = self.tunnels.remove(&token)
+        if let Some(Tunnel { user, relay, tally, place, state }) = self.tunnels.remove(&token)
             && let Some(state) = state.advance(&mut self.scratch, (self.poll.registry(), token))
         {
             if matches!(&state, State::Open(splice) if splice.has_more) {
                 self.ready.push(token);
             }
-            self.tunnels.insert(token, Tunnel { user, relay, state });
+            self.tunnels.insert(token, Tunnel { user, relay, tally, place, state });
         }
     }
 
