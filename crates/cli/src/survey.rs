@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use driftline_cluster::{Asked, ClusterDir, Member};
-use driftline_core::Duty;
+use driftline_core::{Duty, Id, ProcessId};
 use driftline_node::Identity;
 use driftline_node::control::{Client, ClientError, Info, ProcessInfo, Refusal, Request, Response};
 
@@ -15,6 +15,8 @@ use crate::output;
 use crate::shown_id::ShownId;
 
 pub const TIMEOUT: Duration = Duration::from_secs(5);
+/// If a node on a process's trail is silent for longer, every node is asked.
+const TRAIL_PATIENCE: Duration = Duration::from_millis(250);
 
 pub struct Located {
     pub node: String,
@@ -106,7 +108,15 @@ pub fn check_is_unique(node: &Info) -> Result<()> {
 
 /// The one process that answers to `id`.
 pub fn find(dir: &ClusterDir, id: &str) -> Result<Located> {
-    let mut found = if ShownId::is_whole(id) { first_to_have(dir, id)? } else { processes(dir)? };
+    let mut found = if ShownId::is_whole(id) {
+        let members = members(dir, &[])?;
+        match follow_trail(dir, &members, id) {
+            Some(found) => vec![found],
+            None => first_to_have(dir, names(&members), id)?,
+        }
+    } else {
+        processes(dir)?
+    };
     found.retain(|located| ShownId(located.process.id.0).answers_to(id));
     found.dedup_by_key(|located| located.process.id);
     match found.len() {
@@ -139,9 +149,29 @@ pub fn kill(dir: &ClusterDir, id: &str, timeout: Duration) -> Result<Located> {
     }
 }
 
-/// As `processes`, but once a node has the one with this id, no other is waited for.
-fn first_to_have(dir: &ClusterDir, id: &str) -> Result<Vec<Located>> {
-    let (nodes, (sender, news)) = (names(&members(dir, &[])?), mpsc::channel());
+/// Asks the node that made the id, and then each node to which the last one sent the process.
+///
+/// Only a node's word that it has the process counts. `None` proves nothing.
+fn follow_trail(dir: &ClusterDir, members: &[Member], id: &str) -> Option<Located> {
+    let known = members.iter().filter_map(|it| Some((it.identity.as_ref()?.id, &it.name)));
+    let mut unasked = BTreeMap::from_iter(known);
+    let serial = id.split_once('-')?.1.parse().ok()?;
+    let mut possible = unasked.keys().map(|&birth| Id { birth, serial });
+    let process = ProcessId(possible.find(|&it| ShownId(it).answers_to(id))?);
+    let mut next = process.0.birth;
+    loop {
+        let node = unasked.remove(&next)?;
+        match dir.client(node).ok()?.locate(process, TRAIL_PATIENCE) {
+            Ok(process) => return Some(Located { node: node.clone(), process }),
+            Err(ClientError::Refused(Refusal::NoSuchProcess { went_to, .. })) => next = went_to?,
+            Err(_) => return None,
+        }
+    }
+}
+
+/// As `processes`, but once one of these nodes has the one with this id, no other is waited for.
+fn first_to_have(dir: &ClusterDir, nodes: Vec<String>, id: &str) -> Result<Vec<Located>> {
+    let (sender, news) = mpsc::channel();
     let (dir, id) = (dir.clone(), id.to_owned());
     thread::spawn(move || {
         let asked = dir.visit(nodes, |client| {

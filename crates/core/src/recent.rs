@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 const ENTRIES_MAX: usize = 1 << 14;
 
-pub(crate) struct Recent<K, V> {
+pub struct Recent<K, V> {
     entries: BTreeMap<K, V>,
     order: VecDeque<K>,
 }

@@ -83,6 +83,9 @@ pub trait Front {
         Err(ABSENT.to_owned())
     }
 
+    fn service_count(&self) -> usize {
+        0
+    }
     fn dormant(&self, here: &str) -> Vec<Dormant> {
         Vec::new()
     }

@@ -138,6 +138,10 @@ impl Front for Services {
         Ok(Box::new(OutboundDoor::new(name, allow, self.doors.clone())))
     }
 
+    fn service_count(&self) -> usize {
+        self.replicas.borrow().iter().count()
+    }
+
     fn dormant(&self, here: &str) -> Vec<Dormant> {
         let replicas = self.replicas.borrow();
         let idle = replicas.iter().filter(|(_, it)| it.controller.is_none() && it.is_runnable());

@@ -46,6 +46,8 @@ pub struct Node {
     /// Those that it holds.
     pub streams: Option<u64>,
     pub streams_with_one_copy: Option<u64>,
+    #[serde(skip)]
+    pub services: Option<u64>,
     pub links: Option<u64>,
     /// The nodes that it depends on, and that have left a probe unanswered.
     pub suspects: Option<Vec<String>>,
@@ -135,6 +137,7 @@ impl Node {
             state: if member.departed || is_displaced { State::Adrift } else { State::Up },
             namesake: info.namesake,
             pid: Some(info.pid),
+            services: Some(usage.services),
             release: Some(info.release),
             protocol: Some(info.protocol),
             uptime_s: Some(usage.uptime.as_secs()),

@@ -66,7 +66,10 @@ pub fn take(dir: &ClusterDir) -> Result<(Status, Vec<Node>)> {
     let arbiter = roll(dir, &nodes);
     // To ask for the services would only wait for an arbiter that is lost.
     let has_arbiter = arbiter.iter().any(|it| it.trouble.is_none());
-    let services = has_arbiter.then(|| services::survey_all(dir, None).ok()).flatten();
+    // One is asked all the same, since a survey that no node answers is void.
+    let bare = nodes.iter().filter(|it| it.state == State::Up && it.services == Some(0)).skip(1);
+    let bare = bare.map(|it| &*it.name).collect();
+    let services = has_arbiter.then(|| services::survey_without(dir, None, &bare).ok()).flatten();
     Ok((Status::new(&nodes, arbiter, &services.map(|it| it.services).unwrap_or_default()), nodes))
 }
 

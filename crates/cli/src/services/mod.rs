@@ -4,7 +4,7 @@ pub mod creation;
 mod log;
 mod stderr;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -71,8 +71,18 @@ pub fn key_of(text: &str) -> Result<Key, String> {
 }
 
 pub fn survey_all(dir: &ClusterDir, only: Option<&Key>) -> Result<Survey> {
-    let (departed, listed): (Vec<_>, Vec<_>) =
+    survey_without(dir, only, &BTreeSet::new())
+}
+
+/// The `bare` nodes have just said that they have no service, and are not asked.
+pub fn survey_without(
+    dir: &ClusterDir,
+    only: Option<&Key>,
+    bare: &BTreeSet<&str>,
+) -> Result<Survey> {
+    let (departed, mut listed): (Vec<_>, Vec<_>) =
         survey::members(dir, &[])?.into_iter().partition(|member| member.departed);
+    listed.retain(|member| !bare.contains(&*member.name));
     let (mut replicas, mut unheard) = gather(dir, survey::names(&listed), only)?;
     let here = Vec::from_iter(dir.names().into_iter().filter(|it| !unheard.contains(it)));
     unheard.extend(survey::names(&departed));

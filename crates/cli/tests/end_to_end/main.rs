@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod cleanup;
+mod finding;
 mod maintaining;
 mod operating;
 mod restoring;

@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use driftline_core::{Id, InboxView, ReferenceView};
+use driftline_core::{Id, InboxView, ProcessId, ReferenceView};
 use driftline_pki::AdminProof;
 use mio::net::UnixStream;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -120,6 +120,13 @@ impl Client {
     pub fn processes(&mut self, timeout: Duration) -> Result<Vec<ProcessInfo>, ClientError> {
         let open = |it| if let Response::Processes(page) = it { Some(page) } else { None };
         self.list(|after| Request::Processes { after }, open, timeout)
+    }
+
+    pub fn locate(&mut self, id: ProcessId, timeout: Duration) -> Result<ProcessInfo, ClientError> {
+        match self.call(Request::Locate(id), timeout)? {
+            Response::Process(process) => Ok(*process),
+            _ => Err(self.unexpected()),
+        }
     }
 
     pub fn inboxes(&mut self, timeout: Duration) -> Result<Vec<InboxView>, ClientError> {

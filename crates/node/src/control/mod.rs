@@ -148,6 +148,8 @@ pub enum Request {
     Upgrade,
     /// Replaces or removes that. Replies `Done`, once it is durable.
     SetUpgrade(Option<Vec<u8>>),
+    /// Replies `Process`, or refuses with the node to which it last left this one, if that is remembered.
+    Locate(ProcessId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +180,7 @@ pub enum Response {
     Service(service::Response),
     Load(NodeLoad, Vec<Candidate>),
     Upgrade(Option<Vec<u8>>),
+    Process(Box<ProcessInfo>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,7 +201,7 @@ pub struct Page<T> {
 /// The request had no effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    /// `went_to` is known only if the request was waiting here when the process left.
+    /// `went_to` is known only to `Locate`, and to a request that was waiting here when the process left.
     #[error("process {process} does not run on this node; `driftline ps` lists those that do")]
     NoSuchProcess { process: ProcessId, went_to: Option<NodeId> },
     #[error("the node is at its limit; try again")]
@@ -325,6 +328,8 @@ pub struct NodeUsage {
     /// Until the node's own certificate expires.
     pub certificate_left: std::time::Duration,
     pub load: NodeLoad,
+    /// How many it has anything of, whoever owns them.
+    pub services: u64,
 }
 
 /// What the node holds for its clients, outside their streams.

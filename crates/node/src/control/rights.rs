@@ -31,7 +31,7 @@ impl Request {
             // The daemon goes on to check which node has sent it.
             Self::Namesake(_) => Right::Visitor,
             Self::Processes { .. } | Self::Inboxes { .. } | Self::References { .. } => Right::User,
-            Self::Load { .. } => Right::User,
+            Self::Load { .. } | Self::Locate(_) => Right::User,
             // The node at the far end judges the user for itself.
             Self::Reach(_) | Self::Pass(_) => Right::User,
             Self::OpenInboundDoor { listen, .. } if is_privileged(listen.port()) => Right::Admin,

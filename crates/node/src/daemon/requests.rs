@@ -127,6 +127,9 @@ impl Daemon {
             Request::Processes { after } => {
                 Response::Processes(self.list_processes(&caller, after))
             }
+            Request::Locate(process) => {
+                Response::Process(self.host.locate(process, &caller)?.into())
+            }
             Request::Inboxes { after } => Response::Inboxes(self.list_inboxes(&caller, after)),
             Request::References { after } => {
                 Response::References(self.list_references(&caller, after))
@@ -327,6 +330,7 @@ impl Daemon {
             links: self.links.usage(&self.peers),
             host: self.host.usage(),
             load: self.host.load(),
+            services: self.front.service_count() as u64,
             clients: self.clients.usage(),
             budget_bytes: self.budget_bytes,
             single_copies: self.core.single_copies(),

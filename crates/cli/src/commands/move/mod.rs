@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use driftline_cluster::ClusterDir;
-use driftline_core::{Duty, Id, MoveOutcome, ProcessId};
+use driftline_core::{Duty, MoveOutcome, ProcessId};
 use driftline_node::control::{ClientError, Incoming, ProcessInfo, Request, Response};
 use driftline_node::program::Way;
 use rand::seq::IndexedRandom;
@@ -144,9 +144,5 @@ impl fmt::Display for Moved {
 
 /// `None` too if the process has gone again.
 fn look_up(dir: &ClusterDir, process: ProcessId, node: &str) -> Option<ProcessInfo> {
-    let after = process.0.serial.checked_sub(1).map(|serial| Id { serial, ..process.0 });
-    match dir.client(node).ok()?.call(Request::Processes { after }, LISTING_TIMEOUT).ok()? {
-        Response::Processes(page) => page.rows.into_iter().find(|it| it.id == process),
-        _ => None,
-    }
+    dir.client(node).ok()?.locate(process, LISTING_TIMEOUT).ok()
 }

@@ -144,6 +144,7 @@ fn another_users_processes_can_be_neither_seen_nor_touched() {
         for request in [
             Request::Move { process, target: id_of(&rig, 2) },
             Request::Kill(process),
+            Request::Locate(process),
             Request::Share { process, with: vec![Who::Everyone] },
         ] {
             let missing = Refusal::NoSuchProcess { process, went_to: None };
@@ -163,6 +164,10 @@ fn another_users_processes_can_be_neither_seen_nor_touched() {
         mover.runs(&rig, &["move", &id, "--to", to]).unwrap();
         assert_eq!(rig.look_for(|it| it.id == process).unwrap().1.owner, Some(ANN.uid));
         assert_says(BOB.runs(&rig, &["kill", &id]).unwrap_err(), "there is no process");
+    }
+    for (user, went_to) in [(ANN, Some(id_of(&rig, 2))), (BOB, None)] {
+        let told = ask(&mut user.control(&rig, 1), Request::Locate(process));
+        assert_eq!(told, Err(Refusal::NoSuchProcess { process, went_to }));
     }
     witness.ends_whole();
 }
