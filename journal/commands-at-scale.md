@@ -76,3 +76,11 @@ The first test at this size saw no census at all. One begins only when the share
 
 The roster that the arbiter clones for each node at a new generation; the commands for services, which still visit every node; a drain without the arbiter, which opens a link to every node; and `run`'s fetch of the whole roster.
 `balance` has made 500 moves a second only on its model: that many moves of busy programs need more cores than one machine has.
+
+## An independent test
+
+It ran as an ordinary user who saw one node, with `ps` as the oracle. On 12 nodes, 50 kills of a stage that moved 20 times a second all found it, and four commands that moved one stage at once got the same kinds of answer as before the change.
+A trail through a paused, a drained or a dead node, and a holder that was paused, cost time but no answer. Another user and malformed ids got errors. `status` named a service without workers, as before.
+On 36 nodes, five batches of 35 moves all completed: with and without `from`, with four sources paused, with the machine's own node paused, and beside `balance` and `events`. Thirty listings left no descriptor behind.
+
+Nothing was found. Not tried: more than 256 lines on real nodes, 512 tunnels of one user, a restarted node on the trail, and the census.
