@@ -125,3 +125,9 @@ The late run had no trace. It has the shape of [a known failure on crowded cores
 The benches, and the 32 other tests that assert such a deadline, now have the machine to themselves. No limit, workload or seed changed.
 `programs` has two of the cores that came free, and `clients` runs eight tests at once in place of six, since it used only about 3.5 of its ten cores with ten.
 To run every lane alone was not tried: their times add up to about half an hour.
+
+## A long test near its bound
+
+`sockets::local::no_signal_fails_a_lookup` makes 120,000 lookups under 10,000 signals a second. It took 112 and 138 s in two runs, and `Job::finish` calls 300 s a hang.
+On a slower machine its lane took 320 s in place of 126, and it has failed on overloaded cores. The bound is the likely cause, though that failure's message was not kept.
+It makes the same lookups and must get the same answers. It now counts as hung if a thousand rounds take a minute.

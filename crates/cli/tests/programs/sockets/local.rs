@@ -196,8 +196,10 @@ int main(void) {
     while (!child && (count = recvfrom(served, packet, 512, 0, (void *)&asker, &size)) > 0)
         packet[2] |= 0x80, packet[3] = 0x83, sendto(served, packet, count, 0, (void *)&asker, size);
     res_init(), _res.nsaddr_list[0] = server, _res.nscount = _res.retry = 1;
+    int progress = creat("progress", 0600);
     sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick}, 0), ualarm(100, 100);
     for (count = 0; count < 100000; count++) {
+        if (count % 1000 == 0) ftruncate(progress, count);
         int length = res_mkquery(QUERY, "example.test", C_IN, T_A, 0, 0, 0, packet, 256);
         if (res_send(packet, length, packet + 256, 256) < 0) break;
         if (count % 10) continue;
@@ -211,6 +213,13 @@ int main(void) {
 "#;
     let rig = Rig::new();
     crate::signals::compile_with(&rig, "lookups", PROGRAM, &["-lresolv"]);
-    let answered = rig.start("", "./lookups").finish().expect(0, &[]);
+    let mut job = rig.start("", "./lookups");
+    // All of them can take minutes, so only a standstill counts as a hang.
+    let progress = || std::fs::metadata(rig.path().join("progress")).map_or(0, |it| it.len());
+    for made in (0..100_000).step_by(1000) {
+        let mut has_ended = || job.child.try_wait().unwrap().is_some();
+        eventually("a thousand more lookups", || progress() >= made || has_ended());
+    }
+    let answered = job.finish().expect(0, &[]);
     assert_eq!(answered, "100000\n", "a signal has failed a lookup");
 }
