@@ -68,10 +68,15 @@ interrupted one is begun again and again. `f63de307` does the same. The first te
 | option | outcome |
 | --- | --- |
 | Count the overhead towards the 64 KiB | Not built. A thousand unread writes of one byte would then bring `EAGAIN` during any move of the reader. |
-| Let the window hold 64 KiB of data, whatever that costs | Not built. For writes of one byte it takes 4 MiB on each of two nodes, and a node without that to spare would have the bug still. |
-| **A full window is never `Unfilled`** | Chosen. One function now says so, for this and for `ps`. |
+| A full window is never `Unfilled` | Built, and taken back in `ed334211`. A write then failed after 4,034 bytes, where a pipe has room. `interrupted_writes::a_write_for_which_a_pipe_would_have_room_never_fails` showed that. |
+| Every window holds 64 KiB of data | Not built. A service's queue of tiny messages would become 16 times as long. |
+| **A window that has been asked about `Unfilled` does** | Chosen. It takes spare memory, as a window that grows does: 4 MiB on each of two nodes, for writes of one byte. |
 
-So a stream is full at about 4,000 unread writes, however small they are. A reader's kernel pipe comes on top of that. The test is `ring::tiny_writes_are_refused_or_interrupted_once_the_stream_is_full`.
+The wrong guess was that the answer was at fault. It was the stream, which held less than a pipe. **Still open:** a node with nothing to spare, and a FIFO, whose inbox ends at 1 MiB with all its writers' overhead.
+The test is `ring::tiny_writes_are_refused_or_interrupted_once_the_stream_is_full`.
+
+An independent test wrote 1, 2, 3, 5 and 20 bytes at a time, with `O_NONBLOCK` and with a timer, also under `--churn 10`. The first refusal came within a page of 64 KiB, or at 76 KiB for 20 bytes, and all bytes were right.
+Six writers of one byte on two nodes with a `quota-memory` of 16 MiB were all refused, and twelve moves with full windows took 0.2 to 0.7 s. Killed or paused nodes, and FIFOs, were not tried.
 
 ## Staying awake
 

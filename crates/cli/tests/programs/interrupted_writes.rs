@@ -58,7 +58,7 @@ fn one_that_waits_for_a_stalled_reader_is_and_delivers_nothing() {
     assert!(ended.stdout.len() >= 64 << 10);
 }
 
-/// A stream's window also ends after about 4,000 writes, however short.
+/// A stream's usual window ends after about 4,000 writes, however short.
 #[test]
 fn a_write_for_which_a_pipe_would_have_room_never_fails() {
     let rig = Rig::new();

@@ -278,17 +278,17 @@ fn writes_by_a_ring_meet_signals_full_pipes_and_each_other_as_under_bash() {
     }
 }
 
-/// Expected to fail, with or without a ring: such writes fill the window by their overhead, with under 64 KiB unread.
+/// They fill the usual window by their overhead, with under 64 KiB unread.
 #[test]
-#[should_panic(expected = "it waits for its reader")]
-fn tiny_nonblocking_writes_are_refused_once_the_stream_is_full() {
+fn tiny_writes_are_refused_or_interrupted_once_the_stream_is_full() {
     let rig = prepared(Rig::new());
-    let _job = rig.start("", &format!("./cases tiny | {STALLED}"));
-    eventually("it is far along", || exists(&rig, "ready"));
-    let is_in_a_write = || rig.calls("./cases tiny").iter().any(|it| it.starts_with("1 "));
-    eventually("it has been refused, or waits", || exists(&rig, "done") || is_in_a_write());
-    thread::sleep(Duration::from_millis(300));
-    assert!(exists(&rig, "done"), "it waits for its reader");
+    for (how, error) in [
+        ("nonblocking", "Resource temporarily unavailable\n"),
+        ("blocking", "Interrupted system call\n"),
+    ] {
+        let ours = under_run(&rig, "", (&format!("./cases tiny {how} | {STALLED}"), "{}"));
+        assert_eq!((ours.status, &*text(&ours.stderr)), (Some(0), error));
+    }
 }
 
 #[test]

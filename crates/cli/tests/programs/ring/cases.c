@@ -178,9 +178,9 @@ int main(int count, char **words) {
         // The first write fills the reader's kernel pipe, and the others then fill the stream.
         static char first[256 << 10];
         write(1, first, sizeof first), fcntl(1, F_SETFL, O_NONBLOCK);
-        for (int i = 0; i < 1000;) i += write(1, block, 4) == 4;
-        touch("ready");
-        while (write(1, block, 4) == 4) {}
+        for (int i = 0; i < 1000;) i += write(1, block, 8) == 8;
+        HOW("blocking") fcntl(1, F_SETFL, 0), sigaction(SIGALRM, &(struct sigaction){.sa_handler = nothing}, 0), ualarm(300000, 300000);
+        while (write(1, block, 8) == 8) {}
         complain();
     }
     CASE("epipe") {
