@@ -42,6 +42,7 @@ crate::tests! {
     starved_nodes_make_links_and_lose_nothing,
     #[timed] a_filter_on_tcp_or_a_wrong_mtu_needs_no_detour,
     nor_does_a_wrong_mtu_where_links_or_tunnels_use_tcp,
+    a_move_copies_in_large_packets_just_where_those_pass,
     known_issue_without_tcp_an_mtu_of_1060_loses_a_stream,
     a_full_network_only_delays_and_is_not_flooded,
 }
@@ -479,6 +480,34 @@ fn nor_does_a_wrong_mtu_where_links_or_tunnels_use_tcp() {
         }
         let (stage, pair) = (Stage::start(&rig), Pair::between(&rig, 0, 1));
         pair.exchange(100_000);
+        rig.try_move(stage.id).unwrap();
+        stage.ends_whole();
+    }
+}
+
+/// What has passed before the path narrowed, or passes only the other way, must not mislead it.
+fn a_move_copies_in_large_packets_just_where_those_pass() {
+    for narrowed in 0..2 {
+        let rig = start(3);
+        let stage = Stage::start(&rig);
+        let nft = |words: &str| {
+            let output = Command::new("nft").arg(words).output().unwrap();
+            assert!(output.status.success(), "{output:?}");
+            String::from_utf8(output.stdout).unwrap()
+        };
+        // This only makes the counter see packets as a wire would.
+        drop_larger_than(65_534);
+        nft("table ip tally { chain in { type filter hook input priority 0; \
+             ip protocol tcp ip length > 1400 counter; }; }");
+        // The stage's memory fills about 6,000. After three moves it is on its first node again.
+        eventually("large packets", || {
+            (0..3).for_each(|_| rig.try_move(stage.id).unwrap());
+            let tally = nft("list table ip tally");
+            let count = tally.split(' ').skip_while(|&it| it != "packets").nth(1).unwrap();
+            (count.parse::<u64>().unwrap() > 5000).then_some(())
+        });
+        let [from, to] = [narrowed, 1 - narrowed].map(|it| rig.0.node(it).ip);
+        drop_all(&format!("ip saddr {from} ip daddr {to} ip length > 1100"));
         rig.try_move(stage.id).unwrap();
         stage.ends_whole();
     }

@@ -54,7 +54,13 @@ impl Introduction {
         stricter
     }
 
-    fn secure(&self, socket: TcpStream, name: &str, scratch: &mut Scratch) -> Result<Stage, Fault> {
+    fn secure(
+        &self,
+        socket: TcpStream,
+        name: &str,
+        is_lopsided: bool,
+        scratch: &mut Scratch,
+    ) -> Result<Stage, Fault> {
         // The arbiter writes the roster, and could list itself in it.
         if is_reserved(name) {
             return Err(Fault::NoNode(name.to_owned()));
@@ -62,6 +68,7 @@ impl Introduction {
         let name = driftline_pki::server_name(name).map_err(io::Error::other)?;
         let tls = Tls::Client(UnbufferedClientConnection::new(self.client.clone(), name)?);
         let mut connection = Box::new(Connection::new(socket, tls)?);
+        connection.session.is_lopsided = is_lopsided;
         connection.session.send(&[], scratch)?;
         Ok(Stage::Securing(connection))
     }
@@ -77,6 +84,8 @@ pub(super) enum Errand {
     /// Only to find out whether packets of full size get through.
     Test,
     Tunnel(Owner),
+    /// A tunnel to a node from which a packet of this size has just come.
+    WideTunnel(Owner, u16),
 }
 
 pub(super) struct Handshake {
@@ -178,7 +187,7 @@ impl Handshake {
         errand: Errand,
     ) -> io::Result<Self> {
         let address = relay.unwrap_or(peer).address;
-        let stage = Stage::Connecting(connection::connect(from, address)?);
+        let stage = Stage::Connecting(connection::connect(from, address, errand.packet_bytes())?);
         let named = |entry: &Entry| (entry.id, entry.name.clone());
         let step = if relay.is_some() { Step::Relay } else { errand.first_step() };
         let call = Call { peer: named(peer), errand, relay: relay.map(named), step };
@@ -247,9 +256,12 @@ impl Handshake {
     pub fn advance(mut self, us: &Introduction, scratch: &mut Scratch) -> Result<Progress, Fault> {
         let (mut received, was_connected) = (Received::Nothing, self.is_connected());
         self.stage = match (self.stage, &mut self.call) {
-            (Stage::Connecting(socket), Some(call)) if tcp::is_connected(&socket)? => {
-                us.secure(socket, &call.relay.as_ref().unwrap_or(&call.peer).1, scratch)?
-            }
+            (Stage::Connecting(socket), Some(call)) if tcp::is_connected(&socket)? => us.secure(
+                socket,
+                &call.relay.as_ref().unwrap_or(&call.peer).1,
+                call.errand.packet_bytes() > tcp::SAFE_PACKET_BYTES,
+                scratch,
+            )?,
             (Stage::Securing(mut connection), Some(call)) => {
                 connection.session.flush()?;
                 let early = &mut |_: Cow<[u8]>| Err(Fault::Malformed("a frame before our hello"));
@@ -285,7 +297,9 @@ impl Handshake {
                         connection.greet(&greeting, scratch)?;
                         Stage::Listening(connection)
                     }
-                    Next::Secure(name) => us.secure(connection.session.socket, &name, scratch)?,
+                    Next::Secure(name) => {
+                        us.secure(connection.session.socket, &name, false, scratch)?
+                    }
                     Next::Finish(purpose) => {
                         return Ok(Progress::Greeted(Greeted { connection, purpose }));
                     }
@@ -304,8 +318,12 @@ impl Errand {
     fn first_step(&self) -> Step {
         match self {
             Self::Link { is_tested: true, .. } | Self::Test => Step::Test,
-            Self::Link { .. } | Self::Tunnel(_) => Step::Hello,
+            Self::Link { .. } | Self::Tunnel(_) | Self::WideTunnel(..) => Step::Hello,
         }
+    }
+
+    fn packet_bytes(&self) -> u16 {
+        if let Self::WideTunnel(_, bytes) = self { *bytes } else { tcp::SAFE_PACKET_BYTES }
     }
 }
 
@@ -328,7 +346,9 @@ impl Call {
             (Step::Hello, Errand::Link { epoch, .. }, relay) => {
                 Greeting::Hello { from, to, epoch, relay }
             }
-            (Step::Hello, Errand::Tunnel(user), _) => Greeting::Visit { from, to, user },
+            (Step::Hello, Errand::Tunnel(user) | Errand::WideTunnel(user, _), _) => {
+                Greeting::Visit { from, to, user }
+            }
             _ => Greeting::Test,
         }
     }

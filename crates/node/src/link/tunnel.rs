@@ -72,6 +72,8 @@ struct Thread {
 pub(super) enum Way<'a> {
     /// If no connection can be made, it is also dialled through the `spare`.
     Direct { spare: Option<&'a Entry> },
+    /// A packet of this size has just come from there.
+    Wide(u16),
     /// Through this relay, for as long as the link that has taken that.
     Detour(&'a Entry, Weak<NodeId>),
 }
@@ -147,12 +149,16 @@ impl Tunnels {
             through: through.clone().into(),
             user: user.clone(),
         };
+        let errand = match way {
+            Way::Wide(packet_bytes) => Errand::WideTunnel(user.clone(), packet_bytes),
+            Way::Direct { .. } | Way::Detour(..) => Errand::Tunnel(user.clone()),
+        };
         let (through, relay, mut spare) = match way {
+            Way::Wide(_) => (None, None, Spare::None),
             Way::Direct { spare } => (None, None, spare.map_or(Spare::None, ready)),
             Way::Detour(through, link) => (Some(through), Some(link), Spare::None),
         };
-        let dialled =
-            Handshake::dial(us.me.address.ip(), to, through, Errand::Tunnel(user.clone()));
+        let dialled = Handshake::dial(us.me.address.ip(), to, through, errand);
         match dialled.or_else(|error| spare.dial(us, Some(error.to_string()))) {
             Ok(handshake) => {
                 let us = Box::new(us.clone());
