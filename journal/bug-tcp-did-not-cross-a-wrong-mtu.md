@@ -15,6 +15,8 @@ and a sharer on a node without UDP was lost. At 1,060 bytes a plain stream was.
 
 **Fix.** Every TCP connection between nodes sends packets of 1,024 bytes at most, and so do the knocks that test its path. Under an MTU of 1,060 a link now goes over to TCP.
 
+A move's tunnel has since become [the exception](moving-by-twin.md#large-packets-for-a-moves-tunnel).
+
 **Cost.** Headers take about 2% more of an Ethernet link, by arithmetic. On loopback, on a busy machine, eight moves of a stage of 400 MiB took 0.82 to 1.18 s before, and 0.88 to 1.07 s after. Jumbo frames were not tried.
 
 **Test.** `networks::nor_does_a_wrong_mtu_where_links_or_tunnels_use_tcp`.

@@ -110,5 +110,18 @@ That was turned off on loopback by `ip link set lo gso_max_segs 1`. Each figure 
 | Plain TCP in packets of 1,024 bytes | 1,522 | 31 |
 | A move of 600 MiB | 303 and 335 | 31 |
 
-So the copy runs at the speed that such packets allow, and they are the likely cause. That has not been confirmed between machines, and **it is not fixed.** A move's forerunner has just crossed from the source in datagrams.
-The target could dial its tunnel with the size of the largest that it has received from there, which needs no guess and no second try. With segmentation, the time is spread over two sockets, TLS and the copies in and out of the program; no function had over 3% of the samples.
+So the copy runs at the speed that such packets allow, and they are the likely cause. That has not been confirmed between machines. With segmentation, the time is spread over two sockets, TLS and the copies in and out of the program; no function had over 3% of the samples.
+
+## Large packets for a move's tunnel
+
+| option | outcome |
+| --- | --- |
+| The size of the largest datagram that has lately come from the source | Not built. A path may have narrowed since. |
+| The source pads the forerunner to a full datagram, and the target dials with the size in which that came | Built in WIDTH, and dropped. It needs no timer and no second try, but it takes UDP's word for TCP. |
+| **The tunnel tests its own packets, and is dialled again with small ones if they vanish** | Chosen. Links over TCP already had that greeting, and dials already had a second way. It also serves CRIU, and programs with a large state. |
+
+An independent test dropped only TCP's large packets, as one bad member of a bundle of paths would. With the second option every move then failed after 8.5 s, and froze its program for 5 s of those.
+
+The test costs each tunnel one more round trip and a full packet each way. Behind a wrong MTU each move waits 0.2 to 0.7 s for the second dial; a stage runs meanwhile. A path that narrows in the middle of a copy ends that tunnel after 4 s.
+
+RESULTS

@@ -12,21 +12,17 @@ use crate::sys;
 
 /// The kernel lowers it to `net.core.somaxconn`.
 const BACKLOG: i32 = 8192;
-/// A path may drop larger packets in silence, and the kernel would repeat them for ever.
-pub const SAFE_PACKET_BYTES: u16 = 1_024;
-/// Such a packet holds so much, beside the largest headers.
-pub const SAFE_WRITE_BYTES: usize = SAFE_PACKET_BYTES as usize - 100;
-/// The kernel takes no higher limit.
-const SEGMENT_BYTES_MAX: u16 = 32_767;
 
 pub fn socket(address: SocketAddr) -> io::Result<Socket> {
     Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)
 }
 
-/// For a connection between nodes, whose packets have at most this size in both directions.
-pub fn socket_between_nodes(address: SocketAddr, packet_bytes: u16) -> io::Result<Socket> {
-    let (socket, header_bytes) = (socket(address)?, if address.is_ipv4() { 40 } else { 60 });
-    socket.set_tcp_mss((packet_bytes - header_bytes).min(SEGMENT_BYTES_MAX).into())?;
+/// For a connection between nodes. A path may drop larger packets in silence, and the kernel would repeat
+/// them for ever. The limit holds for both directions.
+pub fn socket_for_any_path(address: SocketAddr) -> io::Result<Socket> {
+    const PACKET_BYTES_MAX: u32 = 1_024;
+    let socket = socket(address)?;
+    socket.set_tcp_mss(PACKET_BYTES_MAX - if address.is_ipv4() { 40 } else { 60 })?;
     Ok(socket)
 }
 

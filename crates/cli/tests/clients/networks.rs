@@ -485,7 +485,7 @@ fn nor_does_a_wrong_mtu_where_links_or_tunnels_use_tcp() {
     }
 }
 
-/// What has passed before the path narrowed, or passes only the other way, must not mislead it.
+/// What has passed before the path narrowed, or passes only the other way or by UDP, must not mislead it.
 fn a_move_copies_in_large_packets_just_where_those_pass() {
     for narrowed in 0..2 {
         let rig = start(3);
@@ -507,7 +507,7 @@ fn a_move_copies_in_large_packets_just_where_those_pass() {
             (count.parse::<u64>().unwrap() > 5000).then_some(())
         });
         let [from, to] = [narrowed, 1 - narrowed].map(|it| rig.0.node(it).ip);
-        drop_all(&format!("ip saddr {from} ip daddr {to} ip length > 1100"));
+        drop_all(&format!("ip saddr {from} ip daddr {to} ip protocol tcp ip length > 1100"));
         rig.try_move(stage.id).unwrap();
         stage.ends_whole();
     }

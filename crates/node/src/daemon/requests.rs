@@ -298,7 +298,9 @@ impl Daemon {
 
     /// Moves are bounded already, so these count against no user's tunnels.
     pub(super) fn open_fetches(&mut self) {
-        self.host.fetches.drain(..).for_each(|it| self.links.open_fetch(it, &self.peers));
+        for (source, owner, client) in self.host.fetches.drain(..) {
+            self.links.open_fetch(source, client, &owner, &self.peers);
+        }
     }
 
     fn call_roll(&mut self, asker: Asker, caller: &Owner) -> Result<(), Refusal> {

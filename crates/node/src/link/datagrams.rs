@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use driftline_core::{Input, NodeId};
+use driftline_core::NodeId;
 use driftline_mesh as mesh;
 use driftline_transport::{Backlog, Event, PACKET_BYTES_MIN, Source};
 use rustc_hash::FxHashMap;
@@ -50,17 +50,15 @@ impl Links {
         let has_read = self.channels.receive(&self.pending.us, peers, |heard| match heard {
             Heard::Bytes(from, bytes) => {
                 let open = self.links.get_mut(&from).and_then(|link| link.open.as_mut());
-                if let Some(Open { carrier: Carrier::Channel(reassembly), width, .. }) = open
+                if let Some(Open { carrier: Carrier::Channel(reassembly), .. }) = open
                     && ended.iter().all(|&(peer, _)| peer != from)
                 {
-                    let (mut fresh, before) = (Reassembly::default(), self.inputs.len());
+                    let mut fresh = Reassembly::default();
                     let fed =
                         reassembly.as_deref_mut().unwrap_or(&mut fresh).feed(bytes, &mut |frame| {
                             self.inputs.push_back(decode(from, frame)?);
                             Ok(())
                         });
-                    let is_forerunner = |it: &Input| matches!(it, Input::Frame { frame, .. } if frame.is_forerunner());
-                    width.on_packet(bytes.len(), self.inputs.range(before..).any(is_forerunner));
                     if !fresh.is_empty() {
                         *reassembly = Some(Box::new(fresh));
                     }

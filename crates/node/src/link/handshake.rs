@@ -54,13 +54,7 @@ impl Introduction {
         stricter
     }
 
-    fn secure(
-        &self,
-        socket: TcpStream,
-        name: &str,
-        is_lopsided: bool,
-        scratch: &mut Scratch,
-    ) -> Result<Stage, Fault> {
+    fn secure(&self, socket: TcpStream, name: &str, scratch: &mut Scratch) -> Result<Stage, Fault> {
         // The arbiter writes the roster, and could list itself in it.
         if is_reserved(name) {
             return Err(Fault::NoNode(name.to_owned()));
@@ -68,7 +62,6 @@ impl Introduction {
         let name = driftline_pki::server_name(name).map_err(io::Error::other)?;
         let tls = Tls::Client(UnbufferedClientConnection::new(self.client.clone(), name)?);
         let mut connection = Box::new(Connection::new(socket, tls)?);
-        connection.session.is_lopsided = is_lopsided;
         connection.session.send(&[], scratch)?;
         Ok(Stage::Securing(connection))
     }
@@ -84,8 +77,8 @@ pub(super) enum Errand {
     /// Only to find out whether packets of full size get through.
     Test,
     Tunnel(Owner),
-    /// A tunnel to a node from which a packet of this size has just come.
-    WideTunnel(Owner, u16),
+    /// One with packets as large as the route allows, which it tests in both directions first.
+    WideTunnel(Owner),
 }
 
 pub(super) struct Handshake {
@@ -187,7 +180,8 @@ impl Handshake {
         errand: Errand,
     ) -> io::Result<Self> {
         let address = relay.unwrap_or(peer).address;
-        let stage = Stage::Connecting(connection::connect(from, address, errand.packet_bytes())?);
+        let is_wide = matches!(errand, Errand::WideTunnel(_));
+        let stage = Stage::Connecting(connection::connect(from, address, is_wide)?);
         let named = |entry: &Entry| (entry.id, entry.name.clone());
         let step = if relay.is_some() { Step::Relay } else { errand.first_step() };
         let call = Call { peer: named(peer), errand, relay: relay.map(named), step };
@@ -249,6 +243,11 @@ impl Handshake {
         now < at + (2 * took).min(STEP_MAX)
     }
 
+    /// Whether its next answer is overdue on any path.
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        now > self.last_step.0 + STEP_MAX
+    }
+
     pub fn has_stalled(&mut self, now: Instant) -> bool {
         self.delivery.inspect(self.stage.socket(), now).is_stalled()
     }
@@ -256,12 +255,9 @@ impl Handshake {
     pub fn advance(mut self, us: &Introduction, scratch: &mut Scratch) -> Result<Progress, Fault> {
         let (mut received, was_connected) = (Received::Nothing, self.is_connected());
         self.stage = match (self.stage, &mut self.call) {
-            (Stage::Connecting(socket), Some(call)) if tcp::is_connected(&socket)? => us.secure(
-                socket,
-                &call.relay.as_ref().unwrap_or(&call.peer).1,
-                call.errand.packet_bytes() > tcp::SAFE_PACKET_BYTES,
-                scratch,
-            )?,
+            (Stage::Connecting(socket), Some(call)) if tcp::is_connected(&socket)? => {
+                us.secure(socket, &call.relay.as_ref().unwrap_or(&call.peer).1, scratch)?
+            }
             (Stage::Securing(mut connection), Some(call)) => {
                 connection.session.flush()?;
                 let early = &mut |_: Cow<[u8]>| Err(Fault::Malformed("a frame before our hello"));
@@ -297,9 +293,7 @@ impl Handshake {
                         connection.greet(&greeting, scratch)?;
                         Stage::Listening(connection)
                     }
-                    Next::Secure(name) => {
-                        us.secure(connection.session.socket, &name, false, scratch)?
-                    }
+                    Next::Secure(name) => us.secure(connection.session.socket, &name, scratch)?,
                     Next::Finish(purpose) => {
                         return Ok(Progress::Greeted(Greeted { connection, purpose }));
                     }
@@ -317,13 +311,9 @@ impl Handshake {
 impl Errand {
     fn first_step(&self) -> Step {
         match self {
-            Self::Link { is_tested: true, .. } | Self::Test => Step::Test,
-            Self::Link { .. } | Self::Tunnel(_) | Self::WideTunnel(..) => Step::Hello,
+            Self::Link { is_tested: true, .. } | Self::Test | Self::WideTunnel(_) => Step::Test,
+            Self::Link { .. } | Self::Tunnel(_) => Step::Hello,
         }
-    }
-
-    fn packet_bytes(&self) -> u16 {
-        if let Self::WideTunnel(_, bytes) = self { *bytes } else { tcp::SAFE_PACKET_BYTES }
     }
 }
 
@@ -346,7 +336,7 @@ impl Call {
             (Step::Hello, Errand::Link { epoch, .. }, relay) => {
                 Greeting::Hello { from, to, epoch, relay }
             }
-            (Step::Hello, Errand::Tunnel(user) | Errand::WideTunnel(user, _), _) => {
+            (Step::Hello, Errand::Tunnel(user) | Errand::WideTunnel(user), _) => {
                 Greeting::Visit { from, to, user }
             }
             _ => Greeting::Test,

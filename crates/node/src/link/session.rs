@@ -40,8 +40,6 @@ pub(super) struct Session {
     pub socket: TcpStream,
     /// Whether the kernel must hold to a low `TCP_NOTSENT_LOWAT`.
     pub is_narrow: bool,
-    /// The socket allows large packets, which are known to pass only towards this end.
-    pub is_lopsided: bool,
     tls: Tls,
     /// The start of a record whose rest has not come.
     partial: Vec<u8>,
@@ -59,14 +57,7 @@ struct Work<'a> {
 
 impl Session {
     pub fn new(socket: TcpStream, tls: Tls) -> Self {
-        Self {
-            socket,
-            is_narrow: false,
-            is_lopsided: false,
-            tls,
-            partial: Vec::new(),
-            unsent: Vec::new(),
-        }
+        Self { socket, is_narrow: false, tls, partial: Vec::new(), unsent: Vec::new() }
     }
 
     pub fn is_handshaking(&self) -> bool {
@@ -143,9 +134,8 @@ impl Session {
 
     fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         while !bytes.is_empty() && !self.is_blocked() {
-            let most = if self.is_lopsided { tcp::SAFE_WRITE_BYTES } else { usize::MAX };
-            let sent = match self.is_narrow || self.is_lopsided {
-                true => tcp::write_apart(&self.socket, &bytes[..bytes.len().min(most)]),
+            let sent = match self.is_narrow {
+                true => tcp::write_apart(&self.socket, bytes),
                 false => self.socket.write(bytes),
             };
             match unless_blocked(sent)? {

@@ -72,8 +72,8 @@ struct Thread {
 pub(super) enum Way<'a> {
     /// If no connection can be made, it is also dialled through the `spare`.
     Direct { spare: Option<&'a Entry> },
-    /// A packet of this size has just come from there.
-    Wide(u16),
+    /// Direct, in large packets. If those vanish, it is dialled again with small ones.
+    Wide,
     /// Through this relay, for as long as the link that has taken that.
     Detour(&'a Entry, Weak<NodeId>),
 }
@@ -84,6 +84,11 @@ enum Spare {
     Ready {
         to: Box<Entry>,
         through: Box<Entry>,
+        user: Owner,
+    },
+    /// Round a cut of large packets, by the same path.
+    Narrow {
+        to: Box<Entry>,
         user: Owner,
     },
     /// With the error of the direct dial, unless that met only silence.
@@ -97,8 +102,13 @@ impl Spare {
                 Handshake::dial(us.me.address.ip(), &to, Some(&through), Errand::Tunnel(user))
                     .map_err(|its| error.unwrap_or_else(|| its.to_string()))
             }
+            Self::Narrow { to, user } if error.is_none() => {
+                *self = Self::None;
+                Handshake::dial(us.me.address.ip(), &to, None, Errand::Tunnel(user))
+                    .map_err(|it| it.to_string())
+            }
             Self::Taken(first) => Err(first.or(error).unwrap_or_default()),
-            Self::None => Err(error.unwrap_or_default()),
+            Self::None | Self::Narrow { .. } => Err(error.unwrap_or_default()),
         }
     }
 }
@@ -149,16 +159,13 @@ impl Tunnels {
             through: through.clone().into(),
             user: user.clone(),
         };
-        let errand = match way {
-            Way::Wide(packet_bytes) => Errand::WideTunnel(user.clone(), packet_bytes),
-            Way::Direct { .. } | Way::Detour(..) => Errand::Tunnel(user.clone()),
-        };
+        let errand = if matches!(way, Way::Wide) { Errand::WideTunnel } else { Errand::Tunnel };
         let (through, relay, mut spare) = match way {
-            Way::Wide(_) => (None, None, Spare::None),
+            Way::Wide => (None, None, Spare::Narrow { to: to.clone().into(), user: user.clone() }),
             Way::Direct { spare } => (None, None, spare.map_or(Spare::None, ready)),
             Way::Detour(through, link) => (Some(through), Some(link), Spare::None),
         };
-        let dialled = Handshake::dial(us.me.address.ip(), to, through, errand);
+        let dialled = Handshake::dial(us.me.address.ip(), to, through, errand(user.clone()));
         match dialled.or_else(|error| spare.dial(us, Some(error.to_string()))) {
             Ok(handshake) => {
                 let us = Box::new(us.clone());
@@ -269,7 +276,7 @@ impl Digger {
             let now = Instant::now();
             if sweep_at <= now {
                 sweep_at = now + SWEEP;
-                self.go_round_silent_dials();
+                self.go_round_silent_dials(now);
                 self.give_up_slow_dials(now);
                 self.give_up_ended_detours();
             }
@@ -320,17 +327,22 @@ impl Digger {
         ended.for_each(|(_, tunnel)| tunnel.refuse("the way round a cut has ended; try again"));
     }
 
-    /// The dial keeps its deadline, so that a dead node is called so no later.
-    fn go_round_silent_dials(&mut self) {
+    /// A dial that has reached no machine keeps its deadline, so that a dead node is called so no later.
+    fn go_round_silent_dials(&mut self, now: Instant) {
         let silent = self.tunnels.extract_if(|_, tunnel| match &mut tunnel.state {
             State::Dialling { handshake, spare: Spare::Ready { .. }, .. } => {
                 !handshake.is_connected() && sys::unanswered_retries(handshake.socket()) > 0
+            }
+            State::Dialling { handshake, spare: Spare::Narrow { .. }, .. } => {
+                handshake.is_connected()
+                    && (handshake.is_overdue(now)
+                        || sys::unanswered_retries(handshake.socket()) > 0)
             }
             _ => false,
         });
         for (_, mut tunnel) in Vec::from_iter(silent) {
             if let State::Dialling { handshake, us, client, spare } = &mut tunnel.state {
-                let began = handshake.began;
+                let began = if handshake.is_connected() { now } else { handshake.began };
                 match spare.dial(us, None) {
                     Ok(detour) => *handshake = detour,
                     Err(error) => {
@@ -361,7 +373,9 @@ impl Digger {
             match spare {
                 Spare::Taken(Some(error)) => client.turn_back(error),
                 // A machine that takes the connection has the node, which is paused or very busy.
-                Spare::None | Spare::Ready { .. } if handshake.socket().peer_addr().is_ok() => {
+                Spare::None | Spare::Ready { .. } | Spare::Narrow { .. }
+                    if handshake.socket().peer_addr().is_ok() =>
+                {
                     client.turn_back_with(Refusal::Overloaded)
                 }
                 _ => client.turn_back("its machine does not answer"),

@@ -183,7 +183,7 @@ impl Streams {
     }
 
     fn connect(&self, to: SocketAddr) -> io::Result<TcpStream> {
-        tcp::connect(tcp::socket_between_nodes(to, tcp::SAFE_PACKET_BYTES)?, self.own_address, to)
+        tcp::connect(tcp::socket_for_any_path(to)?, self.own_address, to)
     }
 }
 

@@ -33,7 +33,7 @@ use crate::link::handshake::Introduction;
 const PATTERN: &str = "Noise_IK_25519_AESGCM_SHA256";
 const TAG_BYTES: usize = 16;
 /// What sealing adds to a packet.
-pub(in crate::link) const SEAL_BYTES: usize = Header::BYTES + TAG_BYTES;
+pub(super) const SEAL_BYTES: usize = Header::BYTES + TAG_BYTES;
 /// The most that Noise adds to a payload of the handshake: two keys and two tags.
 const NOISE_BYTES: usize = 2 * (32 + TAG_BYTES);
 

@@ -30,9 +30,9 @@ use self::callers::Callers;
 use self::dials::Dials;
 use self::goodbyes::{Goodbyes, WILL};
 use self::header::{ChannelId, Header, Kind};
+pub(super) use self::keys::Call;
 pub use self::keys::fuzzing::handshake;
-pub(super) use self::keys::{Call, SEAL_BYTES};
-use self::keys::{Keyring, Keys};
+use self::keys::{Keyring, Keys, SEAL_BYTES};
 pub(crate) use self::port::Port;
 pub use self::port::check_socket_buffers;
 use self::port::{Arrival, Intake};
@@ -214,11 +214,6 @@ impl Channels {
     /// Of the peer's open channel.
     pub fn chain(&self, peer: NodeId) -> &[CertificateDer<'static>] {
         self.channel(peer).map_or(&[], |channel| &channel.keys.chain)
-    }
-
-    /// The size of the largest packet, if the peer has an open channel.
-    pub fn packet_bytes(&self, peer: NodeId) -> Option<usize> {
-        Some(self.channel(peer)?.keys.packet_bytes.clamp(PACKET_BYTES_MIN, PACKET_BYTES_MAX))
     }
 
     /// Whether the peer has been welcomed, and nothing shows that it knows.
