@@ -117,11 +117,23 @@ So the copy runs at the speed that such packets allow, and they are the likely c
 | option | outcome |
 | --- | --- |
 | The size of the largest datagram that has lately come from the source | Not built. A path may have narrowed since. |
-| The source pads the forerunner to a full datagram, and the target dials with the size in which that came | Built in WIDTH, and dropped. It needs no timer and no second try, but it takes UDP's word for TCP. |
+| The source pads the forerunner to a full datagram, and the target dials with the size in which that came | Built in the commit "Copy a moving stage in packets as large as its link has just carried", and dropped. It needs no timer and no second try, but it takes UDP's word for TCP. |
 | **The tunnel tests its own packets, and is dialled again with small ones if they vanish** | Chosen. Links over TCP already had that greeting, and dials already had a second way. It also serves CRIU, and programs with a large state. |
 
 An independent test dropped only TCP's large packets, as one bad member of a bundle of paths would. With the second option every move then failed after 8.5 s, and froze its program for 5 s of those.
 
-The test costs each tunnel one more round trip and a full packet each way. Behind a wrong MTU each move waits 0.2 to 0.7 s for the second dial; a stage runs meanwhile. A path that narrows in the middle of a copy ends that tunnel after 4 s.
+The test costs each tunnel one more round trip and a full packet each way. Behind a wrong MTU each move waits 0.2 to 0.7 s for the second dial; a stage runs meanwhile.
 
-RESULTS
+Three moves each of a stage of 300 MiB between two nodes on loopback, in MiB/s from the command's start to its end. The builds were of the test profile, on four cores of a machine with a load of about 100.
+
+| MTU | segmentation | before | after |
+| --: | --- | --: | --: |
+| 65,536 | off | 37, 45, 45 | 704, 785, 947 |
+| 9,000 | off | 44, 29, 30 | 800, 696, 394 |
+| 1,500 | off | 38, 49, 43 | 65, 78, 43 |
+| 65,536 | on | 703, 805, 939 | 894, 863, 779 |
+
+Without segmentation the kernel's cost is by the packet, so Ethernet's usual size gains little. It has not been timed between machines.
+
+The independent test then dropped TCP's packets above six sizes, from 1,400 to 40,000 bytes. All 13 moves went by a twin with equal memory, and no gap was longer than 0.04 s. It did not try paused or killed nodes, or IPv6.
+**What got worse:** a path that narrows in the middle of a copy ends that tunnel after 4 s. In two such runs CRIU finished the move of 150 MiB in about 10 s, and froze the program for about 6 s of those. Nothing was lost.
