@@ -80,3 +80,24 @@ daemons that have gone to sleep meanwhile, and loads the library. How those divi
 Afterwards the threads that copy output were made to begin only once the stages are launched. Each of the seven calls had been answered by way of one of them. That has not been timed.
 
 **Not built.** A warden that is started ahead would hide 4.3 ms, or 5.7 with its namespaces, which could have grown stale. Fixed addresses would spare the relocation twice, and cost a daemon that runs as root its random layout. Neither reaches 10 ms.
+
+## The `fstat` had never come from the cache
+
+The guess about `xargs` had been right, and the cure did nothing. On Linux 6.18, `newfstatat` with an empty path ignores `AT_STATX_DONT_SYNC`, and still asked the node and the warden: 216 µs, against 20 by a path.
+No test had looked. `supervisors::an_fstat_of_a_standard_stream_waits_for_none_of_them` now pauses the node.
+
+| option | outcome |
+| --- | --- |
+| `statx`, which heeds the flag | Not built. A sandbox that the program has inherited may kill it for that call. |
+| Let the kernel keep the attributes | Not built. A static program's answer is put right while it waits for the node. |
+| **The same call, on `/proc/thread-self/fd/N`** | Chosen. Without `/proc` the program waits as before. A descriptor that is no stream pays for one look-up in vain. |
+
+A child that computes for 1 ms, and then makes the calls of `expr`. Each figure is the median of 501 children in µs, for three runs in turn, with builds of the test profile at a load of about 85.
+
+| | `fstat` | a write of 2 bytes | both closes | all, with the fork and without the 1 ms |
+| --- | --: | --: | --: | --: |
+| bash | 42, 32, 40 | 20, 20, 19 | 7, 6, 6 | 293, 259, 276 |
+| before | 312, 400, 328 | 335, 459, 356 | 41, 53, 40 | 1,111, 1,392, 1,127 |
+| after | 82, 72, 65 | 527, 494, 365 | 78, 57, 51 | 1,074, 1,000, 802 |
+
+What is left is the write, which wakes two sleeping daemons and must not return sooner. The `fstat` had woken one of them for it, so part of the gain is lost there.

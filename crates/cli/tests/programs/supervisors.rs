@@ -20,6 +20,32 @@ fn supervisors(rig: &Rig, stage: &str) -> [Pid; 3] {
     [outer, init, warden]
 }
 
+/// Nearly every program begins so, and would wait for its node and then for the warden.
+#[test]
+fn an_fstat_of_a_standard_stream_waits_for_none_of_them() {
+    const ASKER: &str = r#"
+#include <sys/stat.h>
+int main(void) {
+    struct stat it;
+    for (fputs("ready\n", stderr); access("go", F_OK);) usleep(1000);
+    if (!fstat(1, &it) && S_ISFIFO(it.st_mode) && puts("buffered") > 0) mknod("asked", S_IFREG | 0600, 0);
+}"#;
+    let rig = Rig::new();
+    super::signals::compile(&rig, "asker", ASKER);
+    let job = rig.start("", "./asker | cat");
+    job.await_said(&["ready"], 1);
+    let name = rig.stage("./asker")["node"].clone();
+    let node = rig.list("nodes").into_iter().find(|it| it["name"] == name).unwrap();
+    let node = Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap();
+    kill_process(node, Signal::STOP).unwrap();
+    let state = || fs::read_to_string(format!("/proc/{node}/stat")).unwrap();
+    eventually("the node has stopped", || state().contains(") T "));
+    rig.write("go", "");
+    eventually("it has its answers", || rig.path().join("asked").exists());
+    kill_process(node, Signal::CONT).unwrap();
+    job.finish();
+}
+
 /// Such a program cannot die before the node has let go of its call.
 #[test]
 fn a_stage_is_lost_if_one_is_killed_while_its_program_waits_for_the_node() {
