@@ -216,7 +216,8 @@ impl Ring {
             self.saved += data.len() as u64;
             self.live.cost_left =
                 self.live.cost_left.saturating_sub(data.len() as u64 + OVERHEAD_BYTES);
-            self.live.is_credit_old |= self.live.cost_left == 0;
+            // Stdio's blocks come without a pause, and need all the room that there is.
+            self.live.is_credit_old |= self.live.cost_left == 0 || self.live.awaited.is_none();
             return Ok(data.len());
         }
         self.uncopied.pop_back();
