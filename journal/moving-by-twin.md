@@ -137,3 +137,14 @@ Without segmentation the kernel's cost is by the packet, so Ethernet's usual siz
 
 The independent test then dropped TCP's packets above six sizes, from 1,400 to 40,000 bytes. All 13 moves went by a twin with equal memory, and no gap was longer than 0.04 s. It did not try paused or killed nodes, or IPv6.
 **What got worse:** a path that narrows in the middle of a copy ends that tunnel after 4 s. In two such runs CRIU finished the move of 150 MiB in about 10 s, and froze the program for about 6 s of those. Nothing was lost.
+
+## On a quiet machine
+
+An EPYC VM with 32 cores, release builds without LTO, three runs in turn with `016e3fdf`. The host was busy in four of the six. The new build has the large packets, and [writes by the ring](writes-by-the-ring.md). Three runs cannot tell the worse p99 from that noise. Only the target for 1 GiB is met.
+
+| ms | before | after | target |
+| --- | --- | --- | --: |
+| `scripts/bench-meeting 6 5`: writes that meet a move, p99 | 13, 10, 22 | 12, 35, 35 | 5 |
+| The same, median | 0.96, 0.98, 0.97 | 0.81, 2.57, 0.89 | |
+| `scripts/bench-freeze`: the median freeze of `sleep` | 7.7, 8.0, 10.2 | 7.3, 9.7, 8.2 | 5 |
+| The same, at 1 GiB | 12.6, 11.7, 13.7 | 11.4, 10.9, 13.9 | 15 |

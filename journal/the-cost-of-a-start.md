@@ -101,3 +101,4 @@ A child that computes for 1 ms, and then makes the calls of `expr`. Each figure 
 | after | 82, 72, 65 | 527, 494, 365 | 78, 57, 51 | 1,074, 1,000, 802 |
 
 What is left is the write, which wakes two sleeping daemons and must not return sooner. The `fstat` had woken one of them for it, so part of the gain is lost there.
+This change has not been timed on a quiet machine. Just before it, `run true` took 26, 29 and 28 ms there, and the line with `xargs` 2.1 times bash's time.

@@ -134,3 +134,23 @@ Another program made writes of 1 byte to 1.5 MB under a timer of 3 ms, with `for
 
 **Three tests depended on speed, by reading.** One read `/proc` between its writes, which a slow machine would have made too far apart for a ring. One had a handler write every 5 ms, which never ends if a write takes longer.
 One took for granted that the writer had a node to itself.
+
+## Timed with the fixes
+
+A quiet EPYC VM with 32 cores, release builds without LTO, three runs in turn with `016e3fdf`. Each ran `scripts/bench-run --megabytes 50 --rounds 1`, whose lines are so short that one can vary twofold.
+The host was busy in four of the six runs. These are times over bash's, for each run.
+
+| | before | after |
+| --- | --- | --- |
+| Everyday pipelines, geometric mean | 2.02, 1.92, 2.10 | 1.77, 1.72, 2.00 |
+| of those, `python` | 5.33, 6.09, 6.48 | 3.63, 2.49, 4.44 |
+| of those, `perl` | 4.46, 3.61, 3.97 | 3.78, 3.18, 5.24 |
+| The same mean, with 200 µs added | 3.31, 3.19, 3.22 | 3.23, 3.27, 3.18 |
+| Writes of 4 KiB | 85, 89, 60 | 54, 55, 55 |
+| The same, with 200 µs added | 228, 229, 253 | 255, 255, 318 |
+| Text tools, geometric mean | 0.98, 1.11, 1.06 | 1.18, 1.34, 1.18 |
+| The same, with 200 µs added | 1.55, 1.33, 1.35 | 1.75, 1.49, 1.60 |
+
+So the gain is about 12% on loopback, where the first version had shown 18%, and **there is none with a real round trip.** The targets are still missed.
+
+**Text tools were slower in all six pairs.** The suspect is the credit, which stdio's blocks had renewed after each batch and now only for each sixteenth of the room. They renew it after each batch again.
