@@ -23,6 +23,7 @@ mod interrupted_calls;
 mod interrupted_writes;
 mod interrupts;
 mod jobs;
+mod kill_on_loss;
 mod large;
 mod launchers;
 mod likeness;

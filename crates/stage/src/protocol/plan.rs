@@ -53,6 +53,9 @@ pub struct Plan {
     /// Its output leads to a FIFO, perhaps through later stages. The readers of that see no exit status, so
     /// the output is lost, and not closed, if an input was cut short or the program was killed.
     pub feeds_a_fifo: bool,
+    /// The program never sees the end of an input that was cut short. It is killed once it has read all that was
+    /// saved, and the stage's outputs are then lost, so that the same befalls the next stage.
+    pub is_killed_on_loss: bool,
     /// Its output and its standard error lead to one file. The program then has the first under both
     /// numbers, since two kernel pipes would not keep the order of its writes.
     pub has_one_output: bool,

@@ -297,6 +297,8 @@ impl Cell {
 
     pub fn kill_all(&self) {
         if self.has_namespaces() {
+            // The first to die could end a pipe to one that has yet to get its signal.
+            send(-1, libc::SIGSTOP);
             return send(-1, libc::SIGKILL);
         }
         kill_descendants(getpid(), self.keeper);

@@ -72,6 +72,11 @@ pub struct Args {
     /// The stages may open this path to write the cluster's FIFO of that name
     #[arg(long, value_name = "PATH", value_parser = crew::name_of_path, conflicts_with = "buffered_writes")]
     write_fifo: Vec<String>,
+    /// If a stage is lost, kill each later one once it has read what was saved, before it sees the end of its input
+    // It gains no speed. Off, since a later stage then writes nothing of what it holds, and runs no trap. Turn it on
+    // where a stage publishes its result, as in `sort >tmp && mv tmp final`. See `journal/kill-on-loss.md`.
+    #[arg(long)]
+    kill_on_loss: bool,
     #[command(flatten)]
     options: crew::Options,
     #[command(flatten)]
@@ -91,6 +96,7 @@ impl Args {
             stdout_fifo,
             read_fifo,
             write_fifo,
+            kill_on_loss,
             options,
             report,
         } = self;
@@ -130,6 +136,7 @@ impl Args {
             stdin,
             stdout_fifo,
             fifos,
+            kills_on_loss: kill_on_loss,
             options,
             report,
         }

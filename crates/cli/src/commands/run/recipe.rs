@@ -57,6 +57,7 @@ impl Options {
             stdin: Stdin::OnDemand,
             stdout_fifo: None,
             fifos: Default::default(),
+            kills_on_loss: false,
             options: self.options,
             report: self.report,
         };
