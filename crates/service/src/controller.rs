@@ -7,18 +7,20 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use driftline_core::{CallError, CallId, Descriptor, MoveRefusal, NodeId, Reply, Request};
+use driftline_core::{CallError, CallId, Descriptor, Duty, MoveRefusal, NodeId, Reply, Request};
+use driftline_node::Identity;
 use driftline_node::program::{Anchor, Context, Program};
 use driftline_node::users::{REASON_CHARS_MAX, is_unwelcome, visible};
 
 use super::channel::{Channel, Heard};
+use super::courier::Sender;
 use super::election::{Election, Outcome};
 use super::isolation::Probe;
 use super::leader::{CHURN_TIMER, Leader, ServiceInfo};
 use super::ports::Ports;
 use super::protocol::{ControllerReport, Start, ToFollower, ToLeader, leader_name};
 use super::replicas::Standing;
-use super::store::{Live, Record};
+use super::store::{Live, Record, add_nodes};
 use super::{Definition, Key, Purge, Services};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -44,6 +46,7 @@ pub(super) struct Running {
     info: ServiceInfo,
     ports: Ports,
     probe: Probe,
+    couriers: Sender,
     role: Role,
     is_new: bool,
     /// See `Announcement`.
@@ -52,13 +55,15 @@ pub(super) struct Running {
 
 enum Role {
     Electing(Election),
-    Following(Follower),
+    Following(Box<Follower>),
     Leading(Box<Leader>),
 }
 
 struct Follower {
     channel: Channel,
     leader: Option<NodeId>,
+    /// See `Announcement::lacks`.
+    leader_lacks: Vec<u64>,
     told: Option<ControllerReport>,
     is_released: bool,
 }
@@ -206,6 +211,7 @@ impl Running {
             vouched_by: cx.owner.peer().map(String::from),
             came_through: cx.came_through.to_vec(),
             ports: Vec::new(),
+            updates: Vec::new(),
         };
         let record = Record { purges, ..Record::new(key.clone(), desired, Some(live)) };
         if !replicas.admit(record, start, cx.process()) {
@@ -223,8 +229,9 @@ impl Running {
                 &given,
             ),
             probe: Probe::new(),
+            couriers: Sender::new(),
             role: match start {
-                Start::Recruited => Role::Following(Follower::new(STARTER)),
+                Start::Recruited => Role::Following(Follower::new(STARTER).into()),
                 Start::New | Start::Joining | Start::FromDisk => Role::Electing(Election::new()),
             },
             is_new: matches!(start, Start::New | Start::Joining),
@@ -255,7 +262,7 @@ impl Running {
                     Outcome::Won { listener } => Role::Leading(
                         Leader::new(cx, &self.info, listener, is_new, self.last_number).into(),
                     ),
-                    Outcome::Lost { socket } => Role::Following(Follower::new(socket)),
+                    Outcome::Lost { socket } => Role::Following(Follower::new(socket).into()),
                 };
             }
             Role::Following(follower) if follower.channel.awaits(call) => {
@@ -266,6 +273,7 @@ impl Running {
                     Heard::Message(ToFollower::Leading(mut news)) => {
                         (follower.leader, self.last_number) =
                             (Some(news.leader), news.last_number.min(u64::MAX / 2));
+                        follower.leader_lacks = news.lacks;
                         self.info.merge_ports(&mut news.doors);
                         self.ports.hear(&news.doors);
                     }
@@ -316,13 +324,24 @@ impl Running {
         let is_leaving = report.is_leaving;
         let is_released = match &mut self.role {
             Role::Electing(election) => {
-                election.pump(cx, &self.info.leader_name, report.has_room || self.is_new);
+                let is_fit = report.has_room && !report.is_stranded();
+                election.pump(cx, &self.info.leader_name, is_fit || self.is_new);
                 false
             }
-            Role::Following(follower) => follower.step(cx, &services, report),
+            Role::Following(follower) => {
+                let lacks = report
+                    .desired
+                    .editions
+                    .wanted()
+                    .filter(|it| follower.leader_lacks.contains(it));
+                let needs = lacks.filter_map(|it| Some((follower.leader?, it)));
+                self.couriers.pump(cx, &self.info, &Vec::from_iter(needs));
+                follower.step(cx, &services, report)
+            }
             Role::Leading(leader) => {
                 let is_released = leader.step(cx, &self.info, &report);
                 self.ports.hear(leader.doors());
+                self.couriers.pump(cx, &self.info, &leader.followers_needs());
                 is_released
             }
         };
@@ -335,20 +354,31 @@ impl Running {
     }
 
     /// None once the service has been removed or replaced.
-    fn report(&self, cx: &Context) -> Option<ControllerReport> {
+    fn report(&self, cx: &mut Context) -> Option<ControllerReport> {
         let (key, doors) = (&self.info.key, self.ports.report());
         let mut replicas = self.info.services.replicas.borrow_mut();
         let entry = replicas.get(key).filter(|entry| entry.is_runnable())?;
+        // An edition may have come by other nodes, and `kill --from` must find the workers that run it.
+        add_nodes(cx.came_through, &entry.live()?.came_through);
+        let is_open_if_here = |it: &Identity| it.id != cx.node().id || it.duty == Duty::Open;
         Some(ControllerReport {
             node: cx.node().id,
             name: cx.node().name.clone(),
             zone: cx.node().zone.clone(),
             desired: entry.desired(),
+            lacks: entry.lacks(),
             is_saved: entry.is_saved(),
             cannot_save: entry.cannot_save().is_some(),
             is_leaving: self.info.services.is_leaving.get(),
             has_room: cx.tenants.users.check_admits(cx.owner).is_ok()
                 && cx.tenants.check_place(cx.owner, 0).is_ok(),
+            is_open: self
+                .info
+                .services
+                .roster()
+                .iter()
+                .flat_map(|it| it.iter())
+                .all(is_open_if_here),
             has_caller: entry.has_caller,
             doors,
         })
@@ -373,7 +403,8 @@ impl Drop for Running {
 
 impl Follower {
     fn new(socket: Descriptor) -> Self {
-        Self { channel: Channel::new(socket), leader: None, told: None, is_released: false }
+        let (leader, leader_lacks, told, is_released) = Default::default();
+        Self { channel: Channel::new(socket), leader, leader_lacks, told, is_released }
     }
 
     /// Says whether the leader has released it from what it last reported.

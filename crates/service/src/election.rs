@@ -6,7 +6,7 @@ use driftline_core::{CallError, CallId, Descriptor, Framing, Reply, Request};
 use driftline_node::program::Context;
 
 const RETRY: Duration = Duration::from_millis(200);
-/// A leader starts each worker on its own node, so controllers that have room for one bid this much earlier.
+/// A leader starts each worker on its own node, so controllers that have room for one, and can have its command, bid this much earlier.
 const HEAD_START: Duration = Duration::from_secs(1);
 /// The connections that may wait at each node for a worker, and the workers for a leader.
 pub(super) const BACKLOG: u32 = 4096;
@@ -40,8 +40,8 @@ impl Election {
         self.bid == Try::Open(call) || self.connection == Try::Open(call)
     }
 
-    pub fn pump(&mut self, cx: &mut Context, name: &str, has_room: bool) {
-        if self.bid.is_due() && (has_room || self.began.elapsed() > HEAD_START) {
+    pub fn pump(&mut self, cx: &mut Context, name: &str, is_fit: bool) {
+        if self.bid.is_due() && (is_fit || self.began.elapsed() > HEAD_START) {
             let (name, framing) = (name.to_owned(), Framing::Messages);
             self.bid = Try::Open(cx.call(Request::Listen { name, framing, backlog: BACKLOG }));
         }

@@ -6,13 +6,15 @@
 //! whole, or it was reopened from before the copy's confirmation. A foreign copy is imported, and its name
 //! then keeps a record of its removal for good.
 
-use driftline_node::control::service::{Desired, Key, Purge};
+use driftline_node::control::service::{Desired, Editions, Key, Purge};
 use driftline_node::program::Context;
 use driftline_node::register::{self, Operation, Pending, Record, Reply, Revision, Table};
 use serde::{Deserialize, Serialize};
 
 /// The first byte of each value.
 const FORMAT: u8 = 1;
+/// That of a [`Fact`], since it has had [`Editions`].
+const FACT_FORMAT: u8 = 2;
 /// Among the services' keys, each of which has a slash.
 pub(super) const IDENTITY: &str = "identity";
 /// For each name, since a caller whose machine has died never says that it has ended.
@@ -53,6 +55,24 @@ pub(super) struct Watch {
 }
 
 impl Fact {
+    pub fn encode(&self) -> Vec<u8> {
+        encode_as(FACT_FORMAT, self)
+    }
+
+    /// None if a later release has written it.
+    pub fn decode(record: &Record) -> Option<Self> {
+        match record.value.split_first()? {
+            (&FACT_FORMAT, value) => postcard::from_bytes(value).ok(),
+            (&FORMAT, value) => {
+                let (desired, rest) =
+                    postcard::take_from_bytes::<(u64, bool, u64, u32)>(value).ok()?;
+                let desired = postcard::to_stdvec(&(desired, Editions::default())).ok()?;
+                postcard::from_bytes(&[&desired, rest].concat()).ok()
+            }
+            _ => None,
+        }
+    }
+
     /// For a service that takes the name after `earlier`.
     pub fn after(earlier: Option<&Self>, desired: Desired, has_caller: bool) -> Self {
         let mut callers = earlier.map(|it| it.callers.clone()).unwrap_or_default();
@@ -82,7 +102,7 @@ impl Fact {
     /// A scaling or a removal of its service, unless a later one is in it already.
     pub fn change(&mut self, desired: Desired) {
         if self.is_live(desired.id) {
-            self.desired = self.desired.max(desired);
+            self.desired = self.desired.max(Desired { editions: self.desired.editions, ..desired });
         }
     }
 }
@@ -110,7 +130,9 @@ impl Watch {
         };
         let denies = match (name.outcome(), identity.outcome()) {
             (None, _) | (_, None) => return false,
-            (Some(Ok(Reply::Found(Some(fact)))), _) => decode(fact).is_some_and(|it| !holds(&it)),
+            (Some(Ok(Reply::Found(Some(fact)))), _) => {
+                Fact::decode(fact).is_some_and(|it| !holds(&it))
+            }
             (Some(Ok(_)), Some(Ok(Reply::Found(identity)))) => {
                 identity.as_ref().and_then(decode) == Some(service.register)
             }
@@ -134,7 +156,11 @@ pub(super) fn key_of(name: &str) -> Option<Key> {
 }
 
 pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(&(FORMAT, value)).expect("plain data can be encoded")
+    encode_as(FORMAT, value)
+}
+
+fn encode_as(format: u8, value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(&(format, value)).expect("plain data can be encoded")
 }
 
 /// None if another release has written it.
@@ -148,17 +174,22 @@ mod tests {
 
     /// Members' disks have these bytes. Never write them anew.
     #[test]
-    fn format_1_is_read() {
+    fn formats_1_and_2_are_read() {
         let value = vec![1, 7, 0, 2, 3, 1, 7, 1, 2, b'n', b'9', 5, 1, 7, 4, 3];
         let record = Record { value, revision: Revision(1), user: None, while_kept: None };
         let fact = Fact {
-            desired: Desired { id: 7, is_removed: false, version: 2, workers: 3 },
+            desired: Desired { version: 2, ..Desired::new(7, 3) },
             imported: Some(7),
             purges: vec![Purge { node: "n9".into(), nonce: 5 }],
             callers: vec![7],
             searches: 4,
             found_in: 3,
         };
-        assert_eq!(decode(&record), Some(fact));
+        assert_eq!(Fact::decode(&record), Some(fact.clone()));
+
+        let value = vec![2, 7, 0, 2, 3, 9, 8, 1, 1, 7, 1, 2, b'n', b'9', 5, 1, 7, 4, 3];
+        let editions = Editions { latest: 9, current: 8, is_withdrawn: true };
+        let fact = Fact { desired: Desired { editions, ..fact.desired }, ..fact };
+        assert_eq!(Fact::decode(&Record { value, ..record }), Some(fact));
     }
 }

@@ -8,7 +8,7 @@ use driftline_node::users::{REASON_CHARS_MAX, visible};
 
 use super::placement::Placement;
 use super::protocol::ControllerReport;
-use super::{Desired, DoorState, DoorStatus, Spec};
+use super::{DoorState, DoorStatus, Spec};
 
 /// With three, one more machine can be lost while a lost copy is being replaced.
 const COPIES: usize = 3;
@@ -101,7 +101,7 @@ impl Followers {
             .iter()
             .any(|it| it.duty == Duty::Open && admits(it.id) && !self.has_one(own, it.id));
         let is_settling = |it: &Follower| {
-            it.report.as_ref().is_none_or(|it| stays(it) && !has_saved(it, own.desired))
+            it.report.as_ref().is_none_or(|it| stays(it) && !self.has_saved(it, own))
         };
         let is_open = |node| roster.iter().any(|it| it.id == node && it.duty == Duty::Open);
         let has_failed =
@@ -143,7 +143,7 @@ impl Followers {
     }
 
     pub fn copies(&self, own: &ControllerReport) -> Vec<String> {
-        let saved = self.reports().chain([own]).filter(|it| has_saved(it, own.desired));
+        let saved = self.reports().chain([own]).filter(|it| self.has_saved(it, own));
         saved.map(|it| it.name.clone()).collect()
     }
 
@@ -177,7 +177,22 @@ impl Followers {
     }
 
     fn safe_copies(&self, own: &ControllerReport) -> usize {
-        self.reports().chain([own]).filter(|it| stays(it) && has_saved(it, own.desired)).count()
+        self.reports().chain([own]).filter(|it| stays(it) && self.has_saved(it, own)).count()
+    }
+
+    /// A copy without the current edition counts only if no other has that either.
+    fn has_saved(&self, report: &ControllerReport, own: &ControllerReport) -> bool {
+        let has_current = |it: &ControllerReport| holds(it, own.desired.editions.current);
+        report.is_saved
+            && report.desired == own.desired
+            && (has_current(report) || !self.reports().chain([own]).any(has_current))
+    }
+
+    /// Whether an edition is on two disks at least, and on that of every copy that can get it.
+    pub fn have_saved_edition(&self, own: &ControllerReport, number: u64) -> bool {
+        let has_it = |it: &&ControllerReport| it.is_saved && holds(it, number);
+        let all = || self.reports().chain([own]);
+        all().filter(has_it).count() >= 2 && all().filter(|it| stays(it)).all(|it| has_it(&it))
     }
 }
 
@@ -194,13 +209,14 @@ fn trimmed(report: ControllerReport, spec: &Spec) -> ControllerReport {
             state => (index, address, state),
         });
     }
-    ControllerReport { name, zone: short(&report.zone), doors: kept, ..report }
+    let lacks = report.desired.editions.wanted().filter(|it| report.lacks.contains(it)).collect();
+    ControllerReport { name, zone: short(&report.zone), doors: kept, lacks, ..report }
 }
 
 fn stays(report: &ControllerReport) -> bool {
-    !report.is_leaving && !report.cannot_save
+    !report.is_leaving && !report.cannot_save && !report.is_stranded()
 }
 
-fn has_saved(report: &ControllerReport, desired: Desired) -> bool {
-    report.is_saved && report.desired == desired
+fn holds(report: &ControllerReport, edition: u64) -> bool {
+    report.desired.editions.wanted().any(|it| it == edition) && !report.lacks.contains(&edition)
 }

@@ -17,12 +17,13 @@ use crate::caller::Caller;
 use crate::closed_doors::ClosedDoors;
 use crate::collector::{COLLECTOR_KIND, Collector};
 use crate::controller::Controller;
+use crate::courier::Courier;
 use crate::door::{Doors, InboundDoor, Kept, OutboundDoor, Route};
 use crate::protocol::Start;
 use crate::registry::{Order, Registry};
 use crate::replicas::Replicas;
 use crate::store::Store;
-use crate::{CONTROLLER_KIND, Services, stored_stderr};
+use crate::{CONTROLLER_KIND, COURIER_KIND, Services, stored_stderr};
 
 /// Gives a node doors and services.
 pub fn register(programs: &mut Programs) {
@@ -51,6 +52,9 @@ fn start(setup: Setup, programs: &mut Programs) -> Rc<dyn Front> {
     let (for_controllers, for_collectors) = (services.clone(), services.clone());
     let launch = move |arguments| Controller::launch(for_controllers.clone(), &arguments);
     programs.offer(CONTROLLER_KIND, launch, |_| Err("a controller never moves".to_owned()));
+    let for_couriers = services.clone();
+    let launch = move |arguments| Courier::launch(for_couriers.clone(), &arguments);
+    programs.offer(COURIER_KIND, launch, |_| Err("a courier never moves".to_owned()));
     let decode = move |state: bytes::Bytes| Collector::decode(for_collectors.clone(), &state);
     programs.offer(COLLECTOR_KIND, decode.clone(), decode);
     services
@@ -195,6 +199,7 @@ impl Front for Services {
                 return Err(Refusal::Denied("that is for the node's administrators".to_owned()));
             }
             Request::Change(key, _)
+            | Request::Update(key, ..)
             | Request::Tie(key, _)
             | Request::Untie(key, _)
             | Request::Log { key, .. }
@@ -208,6 +213,7 @@ impl Front for Services {
                 desired.check().map_err(Refusal::Failed)?;
                 return later(Order::Change(key, desired));
             }
+            Request::Update(key, id, step) => return later(Order::Update(key, id, step)),
             Request::Tie(key, id) => {
                 check_name(&key.name).map_err(Refusal::Failed)?;
                 let mut replicas = self.replicas.borrow_mut();

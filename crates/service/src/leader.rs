@@ -22,11 +22,13 @@ use super::log::Log;
 use super::output::CHUNK_BYTES;
 use super::placement::Placement;
 use super::protocol::{Announcement, ControllerReport, Start, ToFollower, ToLeader, ToWorker};
+use super::registry::Order;
 use super::replicas::Lead;
 use super::worker::RECONNECT_GAP;
 use super::worker_pool::WorkerPool;
 use super::{
-    Definition, Desired, DoorStatus, Key, LogLine, Purge, Services, Status, WORKER_KIND, WorkerSpec,
+    Definition, Desired, DoorStatus, Edition, Key, LogLine, Purge, Services, Status, Step,
+    WORKER_KIND, WorkerSpec,
 };
 
 /// Its key is one that the controller does not use.
@@ -77,6 +79,8 @@ pub(super) struct Leader {
     /// Since when it has had no room to start what is lacking, while a follower has had some.
     cramped_since: Option<Instant>,
     churn_at: Instant,
+    /// The last that it has given to the register.
+    verdict: Option<Step>,
     term: u64,
     pub is_deposed: bool,
 }
@@ -105,6 +109,10 @@ impl ServiceInfo {
 
     fn has_copy(&self) -> bool {
         self.services.replicas.borrow_mut().get(&self.key).is_some_and(|it| it.live().is_some())
+    }
+
+    pub fn edition(&self, number: u64) -> Option<Edition> {
+        self.services.replicas.borrow_mut().get(&self.key)?.live()?.edition(number)
     }
 
     fn purges(&self) -> Vec<Purge> {
@@ -155,7 +163,7 @@ impl ServiceInfo {
 
 impl Leader {
     pub fn new(
-        cx: &mut Context,
+        cx: &Context,
         info: &ServiceInfo,
         reception: Descriptor,
         is_first: bool,
@@ -165,7 +173,6 @@ impl Leader {
         let now = Instant::now();
         let mut placement =
             Placement::new(cx.node().id.0 ^ cx.process().0.serial ^ reception.0 << 32);
-        cx.set_timer(CHURN_TIMER, now);
         Self {
             reception,
             is_accepting: false,
@@ -183,6 +190,7 @@ impl Leader {
             resting_until: now,
             cramped_since: None,
             churn_at: now,
+            verdict: None,
             term: placement.draw(),
             placement,
             is_deposed: false,
@@ -280,6 +288,13 @@ impl Leader {
         }
         let doors = self.announce(cx, info, own);
         self.end_if_abandoned(info, own);
+        if self.worker_pool.set_editions(own.desired.editions, |it| info.edition(it)) {
+            cx.set_timer(CHURN_TIMER, Instant::now());
+        }
+        self.judge_edition(info, own);
+        let is_awaiting = |it: &&ControllerReport| {
+            own.desired.editions.on_trial().is_some_and(|number| it.lacks.contains(&number))
+        };
         let status = Status {
             term: self.term,
             stream: self.stderr.as_ref().and_then(|it| Some(it.open?.1)),
@@ -289,6 +304,14 @@ impl Leader {
             is_settled: self.settled_at <= Instant::now() && self.followers.has_second(),
             failures: self.worker_pool.failures(),
             caller_missed_for: self.abandoned.as_ref().map(Abandonment::age).unwrap_or_default(),
+            awaiting: self
+                .followers
+                .reports()
+                .chain([own])
+                .filter(is_awaiting)
+                .map(|it| it.node)
+                .collect(),
+            rejection: self.worker_pool.rejection.clone(),
         };
         info.with_lead(|lead| lead.status = status);
         let sockets: Vec<_> = self.channels.keys().copied().collect();
@@ -307,19 +330,15 @@ impl Leader {
 
     pub fn churn(&mut self, cx: &mut Context, info: &ServiceInfo) {
         let Some(period) =
-            Duration::from_secs(1).checked_div(info.definition.spec.churn.min(CHURN_MAX))
+            Duration::from_secs(1).checked_div(self.worker_pool.churn().min(CHURN_MAX))
         else {
             return;
         };
         self.churn_at = (self.churn_at + period).max(Instant::now());
         cx.set_timer(CHURN_TIMER, self.churn_at);
         if let Some(roster) = info.services.roster()
-            && let Some((socket, to)) = self.worker_pool.next_move(
-                &info.definition.spec,
-                &roster,
-                cx.node().id,
-                &mut self.placement,
-            )
+            && let Some((socket, to)) =
+                self.worker_pool.next_move(&roster, cx.node().id, &mut self.placement)
         {
             self.send(cx, socket, &ToWorker::Move(to));
         }
@@ -351,6 +370,12 @@ impl Leader {
         self.announced.as_ref().map_or(&[], |it| &it.doors)
     }
 
+    /// Each follower's node, with an edition that it lacks.
+    pub fn followers_needs(&self) -> Vec<(NodeId, u64)> {
+        let reports = self.followers.reports().filter(|it| !it.is_stranded());
+        reports.flat_map(|it| it.lacks.iter().map(|&number| (it.node, number))).collect()
+    }
+
     pub fn last_number(&self) -> u64 {
         self.worker_pool.last_number
     }
@@ -365,13 +390,32 @@ impl Leader {
         let mut doors = self.followers.doors(&info.definition.spec, own);
         info.merge_ports(&mut doors);
         let (leader, service, last_number) = (own.node, own.desired.id, self.last_number());
-        let news = Announcement { leader, service, doors: doors.clone(), last_number };
+        let news = Announcement {
+            leader,
+            service,
+            doors: doors.clone(),
+            last_number,
+            lacks: own.lacks.clone(),
+        };
         if self.announced.replace(news.clone()).as_ref() != Some(&news) {
             for socket in self.followers.sockets() {
                 self.send(cx, socket, &ToFollower::Leading(news.clone()));
             }
         }
         doors
+    }
+
+    /// The copies forget the old edition once the new one is adopted, so they must have saved that first.
+    fn judge_edition(&mut self, info: &ServiceInfo, own: &ControllerReport) {
+        let verdict = self.worker_pool.verdict(own.desired.workers).filter(|&it| match it {
+            Step::Adopt(number) => self.followers.have_saved_edition(own, number),
+            _ => true,
+        });
+        if let Some(step) = verdict.filter(|_| verdict != self.verdict) {
+            let order = Order::Update(info.key.clone(), own.desired.id, step);
+            let submitted = info.services.registry.borrow_mut().submit(None, info.key.owner, order);
+            self.verdict = submitted.ok().map(|()| step);
+        }
     }
 
     fn end_if_abandoned(&mut self, info: &ServiceInfo, own: &ControllerReport) {
@@ -429,8 +473,8 @@ impl Leader {
             self.is_first &= self.worker_pool.is_untouched();
             return self.unsettle();
         }
-        while let Some(socket) = self.worker_pool.next_to_retire(desired) {
-            self.send(cx, socket, &ToWorker::Retire);
+        while let Some((socket, within)) = self.worker_pool.next_to_retire(desired) {
+            self.send(cx, socket, &ToWorker::Retire(within));
         }
         let is_checking = self
             .calls
@@ -449,10 +493,10 @@ impl Leader {
 
     /// Each worker and each recruit is first a process on the leader's node.
     fn give_way_if_cramped(&mut self, own: &ControllerReport, lacks_something: bool) {
-        let is_cramped = lacks_something
-            && !own.has_room
+        let is_fit = |it: &ControllerReport| it.has_room && !it.is_leaving && !it.is_stranded();
+        let is_cramped = (own.is_stranded() || lacks_something && !own.has_room)
             && !self.worker_pool.is_placing()
-            && self.followers.reports().any(|it| it.has_room && !it.is_leaving);
+            && self.followers.reports().any(is_fit);
         self.cramped_since = is_cramped.then(|| self.cramped_since.unwrap_or_else(Instant::now));
         self.is_deposed |= self.cramped_since.is_some_and(|it| it.elapsed() > CRAMPED_MAX);
     }
@@ -482,13 +526,18 @@ impl Leader {
             {
                 self.call(cx, Request::Duplicate(sink), Purpose::Hire(opened))
             }
-            (&[listener, ours, theirs, errors_out, errors_in], Some(roster)) => {
-                let spec = &info.definition.spec;
-                let node = self.worker_pool.place(spec, &roster, cx.node().id, &mut self.placement);
-                let number = self.worker_pool.on_hired(ours, node);
-                let (plan, service) = (spec.plan.clone(), info.reference());
-                let worker = WorkerSpec { plan, service, number, has_caller: spec.is_tied };
-                let launch = Launch::offered(WORKER_KIND, spec.title.clone(), encode(&worker));
+            (&[listener, ours, theirs, errors_out, errors_in], Some(roster))
+                if let Some(edition) = self.worker_pool.next_edition().cloned() =>
+            {
+                let (spec, here) = (&info.definition.spec, cx.node().id);
+                let node =
+                    self.worker_pool.place((spec, &edition), &roster, here, &mut self.placement);
+                let number = self.worker_pool.on_hired(ours, node, edition.number);
+                let Edition { number: edition, title, plan, .. } = edition;
+                let (service, has_caller) = (info.reference(), spec.is_tied);
+                let is_on_trial = self.worker_pool.is_on_trial(edition);
+                let worker = WorkerSpec { plan, service, number, edition, is_on_trial, has_caller };
+                let launch = Launch::offered(WORKER_KIND, title, encode(&worker));
                 self.open(cx, ours);
                 self.spawn(cx, vec![theirs, errors_in, listener, errors_out], launch, node);
             }
@@ -557,6 +606,7 @@ impl Leader {
             ToLeader::Output { bytes, .. }
                 if !self.worker_pool.has(socket) || bytes.len() > CHUNK_BYTES => {}
             ToLeader::Output { worker, offset, bytes } => {
+                self.worker_pool.on_output(socket, &bytes);
                 info.log(Some(LogLine::Output { worker, offset, bytes }))
             }
             ToLeader::Loss(how) => info.log(self.worker_pool.on_loss(socket, &how)),

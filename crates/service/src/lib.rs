@@ -6,6 +6,9 @@
 //! of the service's user, which opens that node's doors (`ports`). The one that holds a name at the arbiter
 //! is the `leader`. It keeps the copies up (`followers`), and starts, moves and retires the workers
 //! (`worker_pool`). A `worker` outlives its leader, and reports to the next.
+//!
+//! An update gives a service a new edition of what it runs. A `courier` brings that to each copy, and the leader
+//! puts it on `trial` before it replaces any worker.
 
 #![deny(unsafe_code)]
 
@@ -15,6 +18,7 @@ mod channel;
 mod closed_doors;
 mod collector;
 mod controller;
+mod courier;
 pub mod door;
 mod election;
 mod facts;
@@ -31,6 +35,7 @@ mod registry;
 mod replicas;
 mod store;
 mod stored_stderr;
+mod trial;
 mod worker;
 mod worker_pool;
 
@@ -44,18 +49,24 @@ use driftline_node::{Identity, RosterCache};
 pub use self::channel::{Channel, Heard};
 use self::closed_doors::ClosedDoors;
 use self::collector::Collectors;
+pub use self::courier::delivery;
 use self::door::Doors;
 pub use self::front::register;
 use self::protocol::Start;
-pub use self::protocol::ToWorker;
+pub use self::protocol::{FINISHING_TIME, ToWorker};
 use self::registry::{Order, Registry};
 use self::replicas::Replicas;
+pub use self::trial::START_PATIENCE;
 pub use self::worker::{Membership, WORKER_KIND, WorkerSpec};
+pub use self::worker_pool::SHORT_LIFE;
 
 /// A client creates a service by launching this kind on one of its homes with [`creation`], and then on the
 /// others with [`joining`]. It gives each the writing end of a pipe, which is closed once the register has
 /// confirmed the copy, or the controller has said why it cannot run.
 pub const CONTROLLER_KIND: &str = "controller";
+
+/// A client brings an edition to a node's copy by launching this kind there, with [`delivery`].
+pub const COURIER_KIND: &str = "courier";
 
 /// What the daemon and its controllers share.
 struct Services {

@@ -13,6 +13,9 @@ use super::{
     CONTROLLER_KIND, Definition, Desired, DoorState, DoorStatus, Purge, WorkerStatus, encode,
 };
 
+/// How long a worker that is one too many may go on with the connections that it has.
+pub const FINISHING_TIME: Duration = Duration::from_secs(30);
+
 #[derive(Serialize, Deserialize)]
 pub(super) enum ToLeader {
     /// Comes first from a follower, and again with each change.
@@ -31,7 +34,8 @@ pub(super) enum ToLeader {
     Stayed(String),
     /// How the worker's program ended.
     Ended(String),
-    /// It has served connections and exited with 0, as a server does that limits its requests.
+    /// It has served connections and exited with 0, as a server does that limits its requests. Or it was only to
+    /// show that its program starts, and has.
     Finished,
 }
 
@@ -41,15 +45,27 @@ pub(super) struct ControllerReport {
     pub name: String,
     pub zone: String,
     pub desired: Desired,
+    /// The editions that `desired` names, and that its copy has yet to get.
+    pub lacks: Vec<u64>,
     pub is_saved: bool,
     pub cannot_save: bool,
     pub is_leaving: bool,
     /// The user may have one more process on its node.
     pub has_room: bool,
+    /// Its node is not cordoned.
+    pub is_open: bool,
     /// The service's caller is a client of its node.
     pub has_caller: bool,
     /// By their index in the spec.
     pub doors: Vec<(usize, SocketAddr, DoorState)>,
+}
+
+impl ControllerReport {
+    /// It lacks an edition, and its node would refuse the courier. So it can neither lead nor count as a copy.
+    pub fn is_stranded(&self) -> bool {
+        let takes_couriers = self.is_open && self.has_room;
+        !self.lacks.is_empty() && !takes_couriers
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -58,6 +74,8 @@ pub(super) struct WorkerReport {
     pub service: u64,
     pub node: NodeId,
     pub status: WorkerStatus,
+    /// Its program has left a connection waiting, and has never accepted one.
+    pub is_unresponsive: bool,
     /// In its last move.
     pub frozen: Option<Duration>,
 }
@@ -78,13 +96,15 @@ pub(super) struct Announcement {
     pub doors: Vec<DoorStatus>,
     /// The highest that a worker has had, so that the next leader gives none twice.
     pub last_number: u64,
+    /// As in a `ControllerReport`, of the leader's own copy.
+    pub lacks: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum ToWorker {
     Move(NodeId),
-    /// Take no more connections, and end with the last.
-    Retire,
+    /// Take no more connections, and end with the last, or else after this time.
+    Retire(Option<Duration>),
     /// The service is gone. Die, so that every connection is reset.
     Abort,
 }

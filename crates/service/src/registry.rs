@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use driftline_node::control::service::{Desired, Key, Purge, Response};
+use driftline_node::control::service::{Desired, Key, Purge, Response, Step};
 use driftline_node::control::{Asker, Refusal};
 use driftline_node::register::{
     self, Error, Expect, Operation, Pending, Record, Register, Reopening, Reply, Revision, Table,
@@ -59,6 +59,8 @@ pub(super) enum Order {
     /// One name, or else all of one user's, or else all.
     Read(Option<Key>, Option<u32>),
     Change(Key, Desired),
+    /// For the service with this identifier.
+    Update(Key, u64, Step),
     /// The caller of the service with this identifier has ended.
     Untie(Key, u64),
     Purge(Purge),
@@ -233,7 +235,7 @@ impl Order {
     fn key(&self) -> Option<&Key> {
         match self {
             Self::Read(key, _) => key.as_ref(),
-            Self::Change(key, _) | Self::Untie(key, _) => Some(key),
+            Self::Change(key, _) | Self::Update(key, ..) | Self::Untie(key, _) => Some(key),
             Self::Purge(_) => None,
         }
     }
@@ -255,7 +257,10 @@ impl Order {
                 fact.change(Desired { id: *id, ..fact.desired.removed() });
                 fact.callers.retain(|it| it != id);
             }
-            Self::Read(..) | Self::Purge(_) => {}
+            Self::Update(_, id, step) if fact.is_live(*id) => {
+                fact.desired.editions = fact.desired.editions.after(*step);
+            }
+            Self::Read(..) | Self::Update(..) | Self::Purge(_) => {}
         }
         Ok((fact != before).then(|| reading.write(key, &fact)))
     }
@@ -296,7 +301,7 @@ impl Reading {
 
     pub fn fact(&self, key: &Key) -> Result<Option<Fact>, Error> {
         let Some(record) = self.records.get(key) else { return Ok(None) };
-        let mut fact: Fact = understand(record)?;
+        let mut fact = Fact::decode(record).ok_or_else(too_new)?;
         // Like an imported one, it may have foreign copies.
         if self.reopenings.last().is_some_and(|it| record.revision < it.at) {
             fact.imported = Some(fact.desired.id);
@@ -327,9 +332,7 @@ impl Reading {
         let key = register::Key::new(Table::Services, facts::name_of(key));
         match fact.is_needless() {
             true => Operation::Remove { key, expect },
-            false => {
-                Operation::Set { key, expect, value: Value::new(facts::encode(fact)).of_user(user) }
-            }
+            false => Operation::Set { key, expect, value: Value::new(fact.encode()).of_user(user) },
         }
     }
 }
@@ -343,6 +346,10 @@ fn listed(list: &Pending) -> Result<&[(String, Record)], Error> {
 }
 
 fn understand<T: serde::de::DeserializeOwned>(record: &Record) -> Result<T, Error> {
+    facts::decode(record).ok_or_else(too_new)
+}
+
+fn too_new() -> Error {
     let why = "it has a record of services that this release cannot read; upgrade this node";
-    facts::decode(record).ok_or_else(|| Error::Closed(why.to_owned()))
+    Error::Closed(why.to_owned())
 }

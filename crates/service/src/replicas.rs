@@ -15,12 +15,13 @@ use super::log::Log;
 use super::protocol::Start;
 use super::registry::Reading;
 use super::store::{Live, Record, Store};
-use super::{Desired, Key, Purge, Replica, Status};
+use super::{Desired, Edition, Key, Purge, Replica, Status};
 
 /// For each user. One stays on the disk while its controller cannot run, so no other quota bounds them.
 const SERVICES_MAX: usize = 128;
 /// For each user, so that none can make others wait long for the disk.
 const UNSAVED_MAX: usize = 16;
+const LACKS_ITS_COMMAND: &str = "it has yet to get the command of the latest update";
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 
 pub(super) struct Replicas {
@@ -140,6 +141,9 @@ impl Replicas {
         if start != Start::FromDisk {
             if let (Some(same), Some(live)) = (same, &mut record.live) {
                 live.ports = same.live().iter().flat_map(|it| it.ports.clone()).collect();
+                if let Some(old) = same.live() {
+                    old.updates.iter().for_each(|it| live.add(it.clone(), &old.came_through));
+                }
                 record.caller = same.record.caller.clone();
             }
             self.claim(record, start);
@@ -156,14 +160,23 @@ impl Replicas {
         }
     }
 
+    /// Keeps it, if the register has named it and the copy lacks it.
+    pub fn take_edition(&mut self, key: &Key, id: u64, edition: Edition, came_through: &[String]) {
+        let is_wanted = |it: &Entry| it.desired().id == id && it.lacks().contains(&edition.number);
+        if edition.number > 0 && self.entries.get(key).is_some_and(is_wanted) {
+            self.edit(key, |record| {
+                record.live.iter_mut().for_each(|it| it.add(edition.clone(), came_through))
+            });
+        }
+    }
+
     /// Says whether this node could take note of it.
     pub fn tie(&mut self, key: &Key, id: u64, caller: Option<Caller>) -> bool {
         match self.entries.get(key) {
             Some(known) if known.desired().id == id => {}
             Some(other) if !other.may_be_replaced() => return false,
             _ => {
-                let desired = Desired { id, is_removed: false, version: 0, workers: 0 };
-                self.claim(Record::new(key.clone(), desired, None), Start::Recruited);
+                self.claim(Record::new(key.clone(), Desired::new(id, 0), None), Start::Recruited);
             }
         }
         self.edit(key, |record| record.caller = caller);
@@ -281,6 +294,7 @@ impl Replicas {
             let earlier = record.confirmed.filter(|_| record.register == Some(reading.identity));
             record.confirmed = reading.confirm(key, earlier);
             (record.desired, record.register) = (fact.desired, Some(reading.identity));
+            record.live.iter_mut().for_each(|it| it.keep_only(fact.desired.editions));
             let outlasted = std::mem::replace(&mut record.purges, purges.clone());
             let missed = purges.iter().filter(|it| !is_new && !outlasted.contains(it));
             missed.for_each(|it| record.purge(it, true));
@@ -389,6 +403,12 @@ impl Entry {
         self.record.live.as_ref()
     }
 
+    /// The editions that its copy is to have, and has not.
+    pub fn lacks(&self) -> Vec<u64> {
+        let is_lacking = |&number: &u64| self.live().is_some_and(|it| it.edition(number).is_none());
+        self.desired().editions.wanted().filter(is_lacking).collect()
+    }
+
     /// Only then may it open a door or start a worker.
     pub fn is_runnable(&self) -> bool {
         self.live().is_some() && self.standing == Standing::Confirmed
@@ -404,6 +424,8 @@ impl Entry {
     }
 
     pub fn view(&self) -> Replica {
+        let current = self.live().map(|it| it.edition(self.desired().editions.current));
+        let lack = matches!(current, Some(None)).then(|| LACKS_ITS_COMMAND.to_owned());
         Replica {
             key: self.record.key.clone(),
             desired: self.desired(),
@@ -411,9 +433,10 @@ impl Entry {
             is_confirmed: self.standing == Standing::Confirmed,
             is_saved: self.is_saved(),
             is_running: self.controller.is_some(),
-            problem: self.cannot_save().or(self.problem.as_ref()).cloned(),
+            problem: self.cannot_save().or(self.problem.as_ref()).cloned().or(lack),
             status: self.lead.as_ref().map(|lead| lead.status.clone()),
-            command: self.live().map(|it| it.spec.title.clone()).unwrap_or_default(),
+            command: current.flatten().map(|it| it.title).unwrap_or_default(),
+            is_server: self.live().is_some_and(|it| it.spec.is_server),
         }
     }
 
@@ -432,13 +455,19 @@ impl Entry {
             _ if is_foreign && fact.is_none_or(|it| it.yields_to(ours)) => {
                 let same = fact.filter(|it| it.desired.id == ours.id).cloned();
                 let first = || Fact::after(fact, ours, is_tied || self.has_caller);
-                Fact { desired: ours, imported: Some(ours.id), ..same.unwrap_or_else(first) }
+                let known = same.as_ref().map(|it| it.desired.editions).unwrap_or_default();
+                let desired = Desired { editions: ours.editions.max(known), ..ours };
+                Fact { desired, imported: Some(ours.id), ..same.unwrap_or_else(first) }
             }
             _ => fact?.clone(),
         };
         if ours.is_removed {
             next.change(ours);
         } else if next.is_live(ours.id) {
+            // A register that has gone back would name an edition that the copies have deleted.
+            if matches!(self.standing, Standing::Stored | Standing::Confirmed) {
+                next.desired.editions = next.desired.editions.max(ours.editions);
+            }
             // Until one that came first is imported, the fact may lack that the service is attached.
             if is_foreign && is_tied && !next.callers.contains(&ours.id) {
                 next.callers.push(ours.id);

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tracing::error;
 
 use super::caller::Caller;
-use super::{Desired, Key, Purge, Spec};
+use super::{Desired, Edition, Editions, Key, Purge, Spec};
 
 /// Fields go by name, so one that has a default needs no new format.
 const FORMAT: u32 = 1;
@@ -66,10 +66,35 @@ pub(super) struct Live {
     pub owner: Owner,
     /// The node on whose word the owner is known, unless it is this machine's kernel's.
     pub vouched_by: Option<String>,
-    /// As for a process: the nodes that could have tampered with it.
+    /// As for a process: the nodes that could have tampered with it, or with any of its editions.
     pub came_through: Vec<String>,
     /// For each of the spec's doors on port 0, by its index, the port that it was given.
     pub ports: Vec<(usize, u16)>,
+    /// The current edition and the one on trial, as far as they are here and are not the spec's own.
+    #[serde(default)]
+    pub updates: Vec<Edition>,
+}
+
+impl Live {
+    pub fn edition(&self, number: u64) -> Option<Edition> {
+        match number {
+            0 => self.spec.first_edition(),
+            _ => self.updates.iter().find(|it| it.number == number).cloned(),
+        }
+    }
+
+    pub fn add(&mut self, edition: Edition, came_through: &[String]) {
+        self.updates.push(edition);
+        add_nodes(&mut self.came_through, came_through);
+    }
+
+    /// Forgets the editions that no worker will start with again, and their environments.
+    pub fn keep_only(&mut self, editions: Editions) {
+        self.updates.retain(|it| editions.wanted().any(|number| number == it.number));
+        if editions.current > 0 && !self.spec.plan.is_empty() {
+            Arc::make_mut(&mut self.spec).plan = Default::default();
+        }
+    }
 }
 
 impl Record {
@@ -95,6 +120,14 @@ impl Record {
         let hit = self.live.take_if(|it| it.came_through.iter().any(is_it));
         if may_remove && hit.is_some_and(|it| it.came_through.first().is_some_and(is_it)) {
             self.remove();
+        }
+    }
+}
+
+pub(super) fn add_nodes(history: &mut Vec<String>, more: &[String]) {
+    for node in more {
+        if !history.contains(node) {
+            history.push(node.clone());
         }
     }
 }
@@ -215,7 +248,7 @@ mod tests {
 
     #[test]
     fn a_record_opens_with_its_format_or_without_and_a_later_one_is_refused() {
-        let desired = Desired { id: 1, is_removed: true, version: 2, workers: 3 };
+        let desired = Desired { is_removed: true, version: 2, ..Desired::new(1, 3) };
         let record = Record::new(Key { owner: 0, name: "web".into() }, desired, None);
         assert_eq!(decode(&encode(&record).unwrap()).unwrap(), record);
         assert_eq!(decode(&rmp_serde::to_vec_named(&record).unwrap()).unwrap(), record);

@@ -33,6 +33,9 @@ pub struct WorkerSpec {
     pub plan: Bytes,
     pub(super) service: ServiceRef,
     pub(super) number: u64,
+    pub(super) edition: u64,
+    /// Its edition has yet to be adopted.
+    pub is_on_trial: bool,
     pub(super) has_caller: bool,
 }
 
@@ -45,7 +48,7 @@ pub struct Membership {
     report: WorkerReport,
     is_reported: bool,
     /// Its program is a server, and has accepted a connection.
-    pub has_served: bool,
+    has_served: bool,
     remarks: VecDeque<ToLeader>,
     output: Output,
     /// To follow the output.
@@ -71,13 +74,20 @@ enum Link {
 }
 
 impl Membership {
-    pub fn new(WorkerSpec { service, number, has_caller, .. }: WorkerSpec) -> Self {
+    pub fn new(WorkerSpec { service, number, edition, has_caller, .. }: WorkerSpec) -> Self {
         let (node, is_ready, is_moving, is_retiring, moves) = Default::default();
-        let status = WorkerStatus { number, node, is_ready, is_moving, is_retiring, moves };
+        let status =
+            WorkerStatus { number, edition, node, is_ready, is_moving, is_retiring, moves };
         Self {
             link: Link::Open(Channel::new(FIRST_SOCKET)),
             ended: None,
-            report: WorkerReport { service: service.id, node: NodeId(0), status, frozen: None },
+            report: WorkerReport {
+                service: service.id,
+                node: NodeId(0),
+                status,
+                is_unresponsive: false,
+                frozen: None,
+            },
             service,
             is_reported: false,
             has_served: false,
@@ -100,6 +110,25 @@ impl Membership {
         self.status().is_ready = true;
     }
 
+    pub fn on_served(&mut self) {
+        self.has_served = true;
+        self.is_reported &= !std::mem::take(&mut self.report.is_unresponsive);
+    }
+
+    /// A connection has waited for its program.
+    pub fn on_overdue(&mut self) {
+        if !self.has_served {
+            self.is_reported &= std::mem::replace(&mut self.report.is_unresponsive, true);
+        }
+    }
+
+    /// It has left the listener.
+    pub fn on_withdrawn(&mut self) {
+        if self.report.status.is_retiring && self.report.status.is_ready {
+            self.status().is_ready = false;
+        }
+    }
+
     pub fn on_leaving(&mut self) {
         self.status().is_moving = true;
     }
@@ -115,6 +144,10 @@ impl Membership {
 
     pub fn on_ended(&mut self, how: String) {
         self.last_words = Some(ToLeader::Ended(how));
+    }
+
+    pub fn on_finished(&mut self) {
+        self.last_words = Some(ToLeader::Finished);
     }
 
     pub fn on_exited(&mut self, status: u8) {
@@ -153,7 +186,7 @@ impl Membership {
             return self.output.is_broken.then_some(ToWorker::Abort);
         }
         let order = self.on_link(call, result);
-        if let Some(ToWorker::Retire) = order {
+        if let Some(ToWorker::Retire(_)) = order {
             self.status().is_retiring = true;
         }
         order

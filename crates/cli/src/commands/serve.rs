@@ -15,8 +15,10 @@ use anyhow::{Context, Result, bail};
 use driftline_cluster::ClusterDir;
 use driftline_core::Duty;
 use driftline_node::control::service::{
-    DOORS_MAX, Definition, Desired, DoorSpec, DoorState, Key, Spec, Status, WORKERS_MAX, check_name,
+    DOORS_MAX, Definition, Desired, DoorSpec, DoorState, Edition, Key, Spec, Status, WORKERS_MAX,
+    check_name,
 };
+use driftline_service::START_PATIENCE;
 use driftline_stage::Input;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
@@ -24,9 +26,7 @@ use super::run::die_of;
 use crate::services::{COPIES_MIN, Log, POLL, Stderr, creation};
 use crate::{crew, output, survey};
 
-/// A service that is starting is given up when nothing has got ready for this long...
-const START_PATIENCE: Duration = Duration::from_secs(60);
-/// ...or when so many workers have failed, and none is ready.
+/// A service that is starting is given up when so many workers have failed, and none is ready.
 const FAILURES_MAX: u32 = 3;
 /// A service starts on so many nodes of this machine, if there are, so that one can take over
 /// another's port, and see this command end.
@@ -42,7 +42,7 @@ const ABSENCE_PATIENCE: Duration = Duration::from_secs(30);
 /// connections. Once all is ready, the addresses are printed, one a line.
 ///
 /// The cluster replaces lost workers and reopens doors. The service ends with this command, unless it
-/// is detached. `driftline service` lists, scales and removes it.
+/// is detached. `driftline service` lists, scales, updates and removes it.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   driftline serve --listen 127.0.0.1:7000 --workers 4 -- tr a-z A-Z
@@ -55,9 +55,6 @@ pub struct Args {
     /// turns. Port 0 takes a free one, and keeps it
     #[arg(long, required = true, value_name = "[NODE=]IP:PORT")]
     listen: Vec<Listen>,
-    /// Each worker is a server that listens on this TCP port by itself, and takes many connections at once
-    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
-    port: Option<u16>,
     /// How many workers there are
     #[arg(long, default_value = "4", value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(WORKERS_MAX)))]
     workers: u32,
@@ -67,6 +64,17 @@ pub struct Args {
     /// Exit once it is ready, and leave it running: it then outlives any one machine
     #[arg(short, long)]
     detach: bool,
+    #[command(flatten)]
+    workload: Workload,
+}
+
+/// What the workers run.
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Workload {
+    /// Each worker is a server that listens on this TCP port by itself, and takes many connections at once
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    pub port: Option<u16>,
     #[command(flatten)]
     options: crew::Options,
     /// The program and its arguments
@@ -92,18 +100,52 @@ struct Started<'a> {
     blind_since: Option<Instant>,
 }
 
-impl Args {
-    pub fn run(self, dir: &ClusterDir) -> Result<()> {
+impl Workload {
+    pub fn program(&self) -> Result<PathBuf> {
         if super::run::is_under_fakeroot() {
             bail!("a worker cannot reach the daemon of `fakeroot`; put `fakeroot` after the `--`");
         }
-        let program = locate(&self.command[0]);
+        Ok(locate(&self.command[0]))
+    }
+
+    /// With the number 0.
+    pub fn edition(
+        &self,
+        dir: &ClusterDir,
+        program: PathBuf,
+        is_detached: bool,
+    ) -> Result<Edition> {
+        let grant = self.options.allocation.resolve(dir, is_detached)?;
+        let input = self.port.map_or(Input::Listener, |port| Input::Server { port });
+        let mut plan = self.options.plan(program.into(), self.command[1..].to_vec(), input)?;
+        plan.needs_declared_directory = true;
+        grant.apply(&mut plan);
+        let command = self.command.join(" ".as_ref());
+        super::run::temporary::arrange_for_worker(&mut plan, self.options.tmp, &command)?;
+        Ok(Edition {
+            number: 0,
+            title: command.to_string_lossy().chars().take(TITLE_CHARS_MAX).collect(),
+            plan: plan.to_stored(),
+            churn: self.options.churn.map_or(0, u32::from),
+            nodes: grant.allocation.nodes,
+            grace: None,
+        })
+    }
+
+    pub fn is_verbose(&self) -> bool {
+        self.options.verbose
+    }
+}
+
+impl Args {
+    pub fn run(self, dir: &ClusterDir) -> Result<()> {
+        let program = self.workload.program()?;
         let name = self.name.clone().unwrap_or_else(|| invent_name(&program));
         check_name(&name).map_err(anyhow::Error::msg)?;
         let key = Key { owner: rustix::process::geteuid().as_raw(), name };
         let spec = self.spec(dir, program)?;
         let id = creation::prepare(dir, &key, &spec.homes)?;
-        let desired = Desired { id, is_removed: false, version: 0, workers: self.workers };
+        let desired = Desired::new(id, self.workers);
         let homes = spec.homes.clone();
         let definition = Definition { name: key.name.clone(), desired, spec };
         definition.check().map_err(anyhow::Error::msg)?;
@@ -129,7 +171,7 @@ impl Args {
         if !self.detach && dir.names().len() > homes.len() {
             creation::tie(dir, None, &key, id);
         }
-        let log = Log::new(dir, key.clone(), desired, self.options.verbose, homes.clone());
+        let log = Log::new(dir, key.clone(), desired, self.workload.is_verbose(), homes.clone());
         let stderr = (!self.detach).then(|| Stderr::new(dir, key.clone(), id));
         let mut service = Started {
             key,
@@ -158,7 +200,8 @@ impl Args {
     }
 
     fn spec(&self, dir: &ClusterDir, program: PathBuf) -> Result<Spec> {
-        let grant = self.options.allocation.resolve(dir, self.detach)?;
+        let Edition { title, plan, churn, nodes, .. } =
+            self.workload.edition(dir, program, self.detach)?;
         let mut homes = homes(dir)?;
         let doors = place_doors(dir, &self.listen, &homes)?;
         let has_door = |home: &String| doors.iter().any(|door| door.node == *home);
@@ -170,23 +213,8 @@ impl Args {
         let has_heirs = self.detach && doors.iter().any(|door| door.fails_over);
         let others = dir.names().into_iter().filter(|it| has_heirs && !homes.contains(it));
         let heirs = others.take(DOORS_MAX).collect();
-        let input = self.port.map_or(Input::Listener, |port| Input::Server { port });
-        let mut plan = self.options.plan(program.into(), self.command[1..].to_vec(), input)?;
-        plan.needs_declared_directory = true;
-        grant.apply(&mut plan);
-        let command = self.command.join(" ".as_ref());
-        super::run::temporary::arrange_for_worker(&mut plan, self.options.tmp, &command)?;
-        Ok(Spec {
-            title: command.to_string_lossy().chars().take(TITLE_CHARS_MAX).collect(),
-            plan: plan.to_stored(),
-            is_server: self.port.is_some(),
-            doors,
-            homes,
-            is_tied: !self.detach,
-            churn: self.options.churn.map_or(0, u32::from),
-            heirs,
-            nodes: grant.allocation.nodes,
-        })
+        let (is_server, is_tied) = (self.workload.port.is_some(), !self.detach);
+        Ok(Spec { title, plan, is_server, doors, homes, is_tied, churn, heirs, nodes })
     }
 }
 

@@ -1,24 +1,32 @@
 //! `driftline service`.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 use std::{fmt, io, thread};
 
 use anyhow::{Result, bail};
 use driftline_cluster::ClusterDir;
-use driftline_node::control::service::{DoorState, Key, WORKERS_MAX, WorkerStatus};
+use driftline_node::control::service::{
+    DoorState, Edition, Editions, Key, WORKERS_MAX, WorkerStatus,
+};
 use serde::Serialize;
 
+use super::serve::Workload;
 use crate::options::{Format, Listing};
 use crate::output::{self, Row};
-use crate::services::{self, Log, POLL, Service, Survey, key_of};
+use crate::services::{self, Log, POLL, Service, Survey, key_of, update};
 
-/// List, scale and remove the services that `serve` has started
+/// A worker's deadlines are no further off.
+const GRACE_MAX: Duration = Duration::from_secs(3600);
+
+/// List, scale, update and remove the services that `serve` has started
 ///
 /// Each user sees their own. An administrator sees all, and writes another's name as ~UID/NAME.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   driftline service list
   driftline service scale web 12
+  driftline service update web -- python3 v2/http_worker.py
   driftline service logs web --follow
   driftline service remove web")]
 pub struct Args {
@@ -44,6 +52,21 @@ enum Action {
         name: Key,
         #[arg(value_parser = clap::value_parser!(u32).range(..=i64::from(WORKERS_MAX)))]
         workers: u32,
+    },
+    /// Replace a service's workers with those of a new command, behind its open doors
+    ///
+    /// The workers' directory, environment and options become those of this command, so repeat all that `serve` had
+    /// for them. The command is tried first, by one worker. If it fails to start, the old workers go on.
+    /// An old worker takes no more connections once a new one is ready in its place, and ends with its last.
+    Update {
+        #[arg(value_parser = key_of)]
+        name: Key,
+        /// End an old worker after this time, even if it still has connections [default: never]
+        // Off, since a client that keeps its connection can then lose a request. See `journal/updating-services.md`.
+        #[arg(long, value_name = "TIME", value_parser = parse_grace)]
+        grace: Option<Duration>,
+        #[command(flatten)]
+        workload: Box<Workload>,
     },
     /// Close a service's doors, end its workers and forget it
     #[command(visible_alias = "rm")]
@@ -92,6 +115,8 @@ struct Worker {
     number: u64,
     node: String,
     state: &'static str,
+    /// Whether it runs the service's command, that of before an update, or one that an update tries.
+    edition: &'static str,
     moves: u64,
 }
 
@@ -114,12 +139,23 @@ impl Args {
                 format.print(&Shown::from(&services::find(dir, &name)?))
             }
             Action::Scale { name, workers } => services::scale(dir, &name, workers),
+            Action::Update { name, grace, workload } => {
+                let edition =
+                    Edition { grace, ..workload.edition(dir, workload.program()?, true)? };
+                update::run(dir, &name, edition, workload.port.is_some(), workload.is_verbose())
+            }
             Action::Remove { name } => services::remove(dir, &name),
             Action::Logs { name, follow, verbose } => {
                 logs(dir, &services::find(dir, &name)?, follow, verbose)
             }
         }
     }
+}
+
+fn parse_grace(text: &str) -> Result<Duration> {
+    let time = humantime::parse_duration(text)?;
+    anyhow::ensure!(time <= GRACE_MAX, "it is an hour at most; leave it out for no limit");
+    Ok(time)
 }
 
 fn logs(dir: &ClusterDir, service: &Service, follow: bool, verbose: bool) -> Result<()> {
@@ -163,7 +199,9 @@ impl From<&Service> for Shown {
         if status.failures > 0 {
             problems.push(format!("{} workers have failed lately; see its logs", status.failures));
         }
-        let mut workers: Vec<_> = status.workers.into_iter().map(Worker::from).collect();
+        let editions = service.desired.editions;
+        let mut workers =
+            Vec::from_iter(status.workers.into_iter().map(|it| Worker::new(it, editions)));
         workers.sort_by_key(|it| it.number);
         let is_saved = |it: &&(_, driftline_node::control::service::Replica)| {
             it.1.is_saved && it.1.is_confirmed
@@ -183,15 +221,20 @@ impl From<&Service> for Shown {
     }
 }
 
-impl From<WorkerStatus> for Worker {
-    fn from(status: WorkerStatus) -> Self {
+impl Worker {
+    fn new(status: WorkerStatus, editions: Editions) -> Self {
+        let edition = match status.edition {
+            it if it == editions.current => "current",
+            it if it > editions.current => "trial",
+            _ => "old",
+        };
         let state = match status {
             WorkerStatus { is_retiring: true, .. } => "retiring",
             WorkerStatus { is_ready: false, .. } => "starting",
             WorkerStatus { is_moving: true, .. } => "moving",
             _ => "ready",
         };
-        Self { number: status.number, node: status.node, state, moves: status.moves }
+        Self { number: status.number, node: status.node, state, edition, moves: status.moves }
     }
 }
 
@@ -224,7 +267,11 @@ impl Row for Worker {
     const COLUMNS: &[&str] = &["WORKER", "NODE", "STATE", "MOVES"];
 
     fn cells(&self) -> Vec<String> {
-        vec![self.number.to_string(), self.node.clone(), self.state.into(), self.moves.to_string()]
+        let state = match self.edition {
+            "current" => self.state.into(),
+            other => format!("{} ({other})", self.state),
+        };
+        vec![self.number.to_string(), self.node.clone(), state, self.moves.to_string()]
     }
 }
 

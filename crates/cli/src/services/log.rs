@@ -23,6 +23,8 @@ pub struct Log<'a> {
     pub desired: Desired,
     /// Whether to show each start and each move.
     is_verbose: bool,
+    /// Only the status is wanted.
+    pub is_muted: bool,
     leader: Option<Client>,
     /// The nodes that are likely to lead next.
     pub copies: Vec<String>,
@@ -50,6 +52,7 @@ impl<'a> Log<'a> {
             key,
             desired,
             is_verbose,
+            is_muted: false,
             leader: None,
             copies,
             term: 0,
@@ -123,10 +126,13 @@ impl<'a> Log<'a> {
         };
         self.desired = self.desired.max(desired);
         let is_first = std::mem::replace(&mut self.term, status.term) != status.term;
-        self.report_missing(&status, is_first, &command);
         if status.copies.len() >= COPIES_MIN {
             self.copies.clone_from(&status.copies);
         }
+        if self.is_muted {
+            return Ok(Some(status));
+        }
+        self.report_missing(&status, is_first, &command);
         let from = if is_first { 0 } else { self.next_line };
         self.next_line = from;
         let Response::Log(first, lines) =

@@ -3,6 +3,7 @@
 pub mod creation;
 mod log;
 mod stderr;
+pub mod update;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread;

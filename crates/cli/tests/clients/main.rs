@@ -66,6 +66,7 @@ fn main() -> std::io::Result<()> {
         rolling::TESTS,
         services::register::TESTS,
         services::restarts::TESTS,
+        services::updates::TESTS,
         services::faults::TESTS,
         services::partitions::TESTS,
         services::starts::TESTS,

@@ -43,9 +43,11 @@ impl Line {
 
     /// The program has accepted a connection at its port.
     pub fn on_served(&mut self) {
-        if let Self::Service(service) = self {
-            service.has_served = true;
-        }
+        self.service().into_iter().for_each(Membership::on_served);
+    }
+
+    pub fn service(&mut self) -> Option<&mut Membership> {
+        if let Self::Service(service) = self { Some(service) } else { None }
     }
 
     pub fn has_told_all(&self) -> bool {
@@ -80,7 +82,7 @@ impl Line {
             Self::Client(line) => line.completed(call, result),
             Self::Service(service) => match service.completed(call, result) {
                 Some(ToWorker::Move(target)) => Ok(Some(Order::Move(target))),
-                Some(ToWorker::Retire) => Ok(Some(Order::Retire)),
+                Some(ToWorker::Retire(limit)) => Ok(Some(Order::Retire(limit))),
                 Some(ToWorker::Abort) => Err(HungUp),
                 None => Ok(None),
             },

@@ -8,8 +8,6 @@ use serde::{Deserialize, Serialize};
 
 use super::deadline::Deadline;
 
-/// How long it may go on with the connections that it has.
-const FINISHING_TIME: Duration = Duration::from_secs(30);
 /// How long a server has from SIGTERM until it is killed.
 const TERMINATION_TIME: Duration = Duration::from_secs(5);
 
@@ -21,7 +19,7 @@ pub(super) struct Retirement {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Phase {
-    Finishing { until: Deadline },
+    Finishing { until: Option<Deadline> },
     Terminating { until: Deadline },
 }
 
@@ -31,9 +29,18 @@ pub(super) enum Step {
     Kill,
 }
 
+impl Default for Retirement {
+    fn default() -> Self {
+        Self { phase: Phase::Finishing { until: None }, has_left: false }
+    }
+}
+
 impl Retirement {
-    pub fn begin() -> Self {
-        Self { phase: Phase::Finishing { until: FINISHING_TIME.into() }, has_left: false }
+    /// It may go on with the connections that it has for no longer than this.
+    pub fn shorten(&mut self, limit: Option<Duration>) {
+        if let Phase::Finishing { until } = &mut self.phase {
+            *until = until.map(Duration::from).into_iter().chain(limit).min().map(Deadline::from);
+        }
     }
 
     /// No connection is to wait for a worker that will accept none.
@@ -47,7 +54,11 @@ impl Retirement {
     /// its client would take the end of its output for a clean close.
     pub fn next_step(&mut self, is_server: bool, has_connections: bool) -> Step {
         match self.phase {
-            Phase::Finishing { until } if !until.has_passed() && has_connections => Step::Wait,
+            Phase::Finishing { until }
+                if has_connections && !until.is_some_and(Deadline::has_passed) =>
+            {
+                Step::Wait
+            }
             Phase::Finishing { .. } if is_server => {
                 self.phase = Phase::Terminating { until: TERMINATION_TIME.into() };
                 Step::Terminate
@@ -60,12 +71,16 @@ impl Retirement {
 
 #[cfg(test)]
 mod tests {
+    use driftline_service::FINISHING_TIME;
+
     use super::*;
 
     #[test]
     fn a_workers_state_has_the_time_that_is_left_and_no_reading_of_a_clock() {
-        let state = driftline_codec::encode(&Retirement::begin()).unwrap();
-        let (_variant, left): (u8, Duration) = driftline_codec::decode(&state).unwrap();
+        let mut retirement = Retirement::default();
+        retirement.shorten(Some(FINISHING_TIME));
+        let state = driftline_codec::encode(&retirement).unwrap();
+        let (_variant, _some, left): (u8, u8, Duration) = driftline_codec::decode(&state).unwrap();
         assert!(Duration::ZERO < left && left <= FINISHING_TIME, "{left:?}");
         let mut moved: Retirement = driftline_codec::decode(&state).unwrap();
         assert!(matches!(moved.next_step(true, true), Step::Wait));

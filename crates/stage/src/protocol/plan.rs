@@ -389,8 +389,8 @@ pub enum Order {
     Move(NodeId),
     /// For a program that has been sent `SIGSTOP`, or has exited. Answered by `Activity`, unless the stage ends first.
     Inspect,
-    /// For a worker: take no more connections, and end with the last.
-    Retire,
+    /// For a worker: take no more connections, and end with the last, or else after this time.
+    Retire(Option<Duration>),
     Fate(Label, Fate),
     /// Answers [`Report::OutputCall`], with an `errno` or zero.
     Returned {

@@ -50,7 +50,7 @@ fn another_user_can_neither_see_nor_change_it() {
     assert_eq!(BOB.runs(&rig, &["service", "list", "--json"]).unwrap().trim(), "[]");
     assert_says(BOB.runs(&rig, &["service", "remove", "~61001/who"]).unwrap_err(), "no service");
     let key = Key { owner: ANN.uid, name: "who".into() };
-    let removal = Desired { id: u64::MAX, is_removed: true, version: 0, workers: 0 };
+    let removal = Desired::new(u64::MAX, 0).removed();
     for request in [
         service::Request::Change(key.clone(), removal),
         service::Request::Tie(key.clone(), 0),
@@ -197,7 +197,7 @@ fn a_user_cannot_fill_a_nodes_disk_with_them() {
         heirs,
         nodes: Default::default(),
     };
-    let desired = Desired { id: 1, is_removed: false, version: 1, workers: 0 };
+    let desired = Desired { version: 1, ..Desired::new(1, 0) };
     let create = |index: usize| {
         let definition =
             service::Definition { name: index.to_string(), desired, spec: spec.clone() };
@@ -254,7 +254,9 @@ fn a_made_up_worker_cannot_report_to_another_users_service() {
     let bob = BOB.node(&rig, 0);
     let his_own = bob.listen("service/who", Framing::Messages, 1).unwrap();
     let plan = Plan { input: Input::Listener, ..Plan::default() }.to_stored();
-    let spec = driftline_codec::encode(&(plan, ("who", u64::MAX, 0_u64), 1_u64, false)).unwrap();
+    let spec =
+        driftline_codec::encode(&(plan, ("who", u64::MAX, 0_u64), 1_u64, 0_u64, false, false))
+            .unwrap();
     let ((line, leader), (errors, writer)) =
         (bob.socket_pair(Framing::Messages).unwrap(), bob.pipe().unwrap());
     let listener = bob.listen("any", Framing::Bytes, 1).unwrap();
@@ -288,7 +290,7 @@ fn a_node_takes_no_peers_word_for_an_administrator_even_after_a_restart() {
         heirs,
         nodes: Default::default(),
     };
-    let desired = Desired { id: 1, is_removed: false, version: 1, workers: 0 };
+    let desired = Desired { version: 1, ..Desired::new(1, 0) };
     let definition = service::Definition { name: "low".into(), desired, spec };
     ADMIN
         .node(&rig, 0)

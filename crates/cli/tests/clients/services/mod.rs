@@ -11,6 +11,7 @@ pub mod seeded;
 pub mod servers;
 pub mod starts;
 pub mod stored;
+pub mod updates;
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};

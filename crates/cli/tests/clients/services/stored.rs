@@ -46,6 +46,10 @@ fn a_stored_service_runs_and_a_stored_removal_is_known() {
     await_kept(&rig, 3);
     eventually("the register has the removal", || (!directory.join(gone.0).exists()).then_some(()));
     assert_eq!(list(&rig).len(), 1);
+
+    ok(&rig, "service update kept -- echo updated");
+    let answer = io::read_to_string(connect(([127, 0, 0, 1], 7000).into()).unwrap());
+    assert_eq!(answer.unwrap(), "updated\n");
 }
 
 /// Disks from before the upgrade come back too, and undo nothing from before it or after.

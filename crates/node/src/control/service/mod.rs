@@ -7,11 +7,12 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftline_core::ProcessId;
+use driftline_core::{NodeId, ProcessId};
 use serde::{Deserialize, Serialize};
 
 pub use definition::{
-    DOORS_MAX, Definition, Desired, DoorSpec, Key, Purge, Spec, WORKERS_MAX, check_name,
+    DOORS_MAX, Definition, Desired, DoorSpec, Edition, Editions, Key, Purge, Spec, Step,
+    WORKERS_MAX, check_name,
 };
 
 /// A user reaches only their own services, and an administrator everyone's.
@@ -23,6 +24,8 @@ pub enum Request {
     Registered(Option<Key>),
     /// Scales or removes the service with that identifier, unless a greater change has. Replies `Registered`.
     Change(Key, Desired),
+    /// Takes a step in an update of the service with that identifier. Replies `Registered`.
+    Update(Key, u64, Step),
     /// Puts a `kill --from` in the register, for the copies on disks that are off. Replies `Registered`, with none.
     Purge(Purge),
     /// Replies `Done`, and removes the service that has this identifier when this client goes,
@@ -77,6 +80,8 @@ pub struct Replica {
     /// Only from the node that leads it.
     pub status: Option<Status>,
     pub command: String,
+    /// See [`Spec::is_server`].
+    pub is_server: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +100,18 @@ pub struct Status {
     pub failures: u32,
     /// For how long no node has been known to have the caller of a tied service.
     pub caller_missed_for: Duration,
+    /// The nodes whose copies lack the edition that is on trial.
+    pub awaiting: Vec<NodeId>,
+    /// The last edition that has failed under this leader.
+    pub rejection: Option<Rejection>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejection {
+    pub edition: u64,
+    pub why: String,
+    /// The end of what its worker wrote to standard error, if the service is detached.
+    pub output: Vec<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +134,7 @@ pub enum DoorState {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerStatus {
     pub number: u64,
+    pub edition: u64,
     pub node: String,
     /// It takes connections.
     pub is_ready: bool,

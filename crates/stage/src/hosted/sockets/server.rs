@@ -9,6 +9,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
+use driftline_service::Membership;
 use driftline_service::door::offer::Word;
 use serde::{Deserialize, Serialize};
 
@@ -137,6 +138,9 @@ impl Server {
         let now = Instant::now();
         if self.forget_accepted(table) {
             turn.line.on_served();
+        }
+        if self.loans.values().any(|it| it.place == Place::Overdue) {
+            turn.line.service().into_iter().for_each(Membership::on_overdue);
         }
         self.pass_on(table, all, now);
         self.rest.take_if(|&mut (until, closed)| until <= now || closed != table.closed);
