@@ -131,3 +131,16 @@ To run every lane alone was not tried: their times add up to about half an hour.
 `sockets::local::no_signal_fails_a_lookup` makes 120,000 lookups under 10,000 signals a second. It took 112 and 138 s in two runs, and `Job::finish` calls 300 s a hang.
 On a slower machine its lane took 320 s in place of 126, and it has failed on overloaded cores. The bound is the likely cause, though that failure's message was not kept.
 It makes the same lookups and must get the same answers. It now counts as hung if a thousand rounds take a minute.
+
+## What twice the load showed
+
+`programs` ran with 20 tests at once on ten cores, beside `clients`, at a load of about 130. Two of 805 tests failed, and both looked in `/proc` for a process that lives only briefly.
+
+- `output_locks::a_move_hides_no_failure_of_a_sync` never saw its `sleep 0.05`. That a search outlasted each such process is inferred. The line now makes a file when it begins to wait.
+- `ways::rounds::nor_the_file_of_a_first_process_that_has_ended` saw no copy of a program that ran for 0.3 s. The program now goes on until it has been seen. What is asserted is unchanged.
+
+All 386 tests of `clients` passed, but `python::only_an_end_in_good_order_is_a_clean_close` took 102 s of the 120 that count as a hang. It took 61 s in a whole run on this machine, and some machines are half as fast.
+It is a suite of 31 tests, each of which is ended after 100 s by a bound of its own. The whole now has 480 s.
+
+**A mistake.** A second such run, with 22 tests at once beside the tests of the arbiter and other work, took the machine's load over 300 and stalled everything on it. Tests of a few seconds took six minutes.
+It was ended after 300 tests. `files::a_file_on_stdin_seeks_and_keeps_its_offset_through_moves` had failed after 446 s, and its message was lost with the run.

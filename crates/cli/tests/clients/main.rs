@@ -115,6 +115,8 @@ fn main() -> std::io::Result<()> {
                 _ if name.contains("rolling") => rolling::NODES,
                 // Its write crosses a link of 1 Mbit/s three times, which takes 105 s at the least.
                 _ if name.ends_with("a_move_share_a_narrow_link") => 2,
+                // It is a suite that starts hundreds of interpreters, and each of its tests has a bound of its own.
+                _ if name.ends_with("only_an_end_in_good_order_is_a_clean_close") => 4,
                 _ => 1,
             };
             rig::within_patience(rounds, test);

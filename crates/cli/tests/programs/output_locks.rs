@@ -122,12 +122,13 @@ fn two_openings_of_one_log_have_a_lock_each_only_inside_the_line() {
 /// The `command` is moved in its `call`, which waits for `run`. Returns its status, and how often `run` has synced.
 fn sync_in_a_move(rig: &Rig, tracing: &str, command: &str, call: i64) -> String {
     use rustix::process::{Signal, kill_process};
-    let line = format!("echo up >&2; until [ -e go ]; do sleep 0.05; done; exec {command}");
+    let line =
+        format!("echo up >&2; : >waits; until [ -e go ]; do sleep 0.05; done; exec {command}");
     let script = format!(
-        "strace -fo calls -e fsync {tracing} driftline run '{line}' >log; echo $?; grep -c 'fsync(' calls; rm go"
+        "strace -fo calls -e fsync {tracing} driftline run '{line}' >log; echo $?; grep -c 'fsync(' calls; rm go waits"
     );
     let job = super::builds::bash(rig, &script);
-    crate::sandbox::eventually("it waits", || !rig.calls("sleep 0.05").is_empty());
+    crate::sandbox::eventually("it waits", || rig.path().join("waits").exists());
     let order = rig.move_command("echo up");
     // `run` makes no call while its tracer is stopped.
     let tracer =

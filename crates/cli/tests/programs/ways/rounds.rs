@@ -147,7 +147,8 @@ while not select.select([0], [], [], 0)[0]:
     holds_under_moves(&rig, "/usr/bin/python3 build.py", 30);
 }
 
-/// It ends as soon as it finds itself moved. Only the old copy has the page tables for its zeroes to give back.
+/// Once it has been seen, it ends as soon as it finds itself moved. Only the old copy has the page tables for its zeroes
+/// to give back.
 #[test]
 fn nor_the_file_of_a_first_process_that_has_ended() {
     const PROGRAM: &str = r#"
@@ -155,10 +156,12 @@ fn nor_the_file_of_a_first_process_that_has_ended() {
 int main(void) {
     char first[99] = "", now[99] = "";
     char *zeroes = mmap(0, 4L << 30, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    madvise(zeroes, 4L << 30, MADV_NOHUGEPAGE), madvise(zeroes, 4L << 30, MADV_POPULATE_READ);
-    readlink("/proc/self/ns/pid", first, 98);
-    do usleep(100), readlink("/proc/self/ns/pid", now, 98);
-    while (!strcmp(first, now));
+    do {
+        madvise(zeroes, 4L << 30, MADV_NOHUGEPAGE), madvise(zeroes, 4L << 30, MADV_POPULATE_READ);
+        readlink("/proc/self/ns/pid", first, 98);
+        do usleep(100), readlink("/proc/self/ns/pid", now, 98);
+        while (!strcmp(first, now));
+    } while (access("seen", F_OK));
 }"#;
     let rig = open_to_all();
     compile(&rig, "program", PROGRAM);
@@ -173,10 +176,15 @@ int main(void) {
             });
             while !run.is_finished() {
                 let found = runners_of(&program);
+                let is_seen = !found.is_empty();
                 copies.lock().unwrap().extend(found);
+                if is_seen {
+                    rig.write("seen", "");
+                }
                 thread::sleep(Duration::from_millis(10));
             }
         });
+        fs::remove_file(rig.path().join("seen")).unwrap();
     }
 }
 
