@@ -101,6 +101,8 @@ impl Members {
         let pid = self.pid(seat).as_raw_nonzero();
         let mut processes = fs::read_dir("/proc").unwrap().flatten();
         processes.find_map(|process| {
+            // Reading `stat` can keep a program's file busy past its end, which other tests would notice.
+            fs::read(process.path().join("comm")).ok().filter(|name| name == b"etcd\n")?;
             let stat = fs::read_to_string(process.path().join("stat")).ok()?;
             let (own, rest) = stat.split_once(" (etcd) ")?;
             (rest.split(' ').nth(1)? == pid.to_string())
