@@ -90,6 +90,13 @@ pub struct Options {
     /// A program that connects to this Unix socket reaches one that listens under --listen-unix, on any node
     #[arg(long, value_name = "PATH", value_parser = name_of_path)]
     pub connect_unix: Vec<String>,
+    /// The programs only send on their UDP sockets, as to statsd, so they can move with those open
+    ///
+    /// Such a socket gets another address and port in a move, and no answer to what it sent before.
+    // It gains no speed. Off, since nothing shows whether a program awaits an answer. Turn it on for one that
+    // sends metrics or logs by UDP. See `journal/datagrams-and-loops.md`.
+    #[arg(long)]
+    one_way_udp: bool,
     /// Keep each program on the node where it starts. Without root it then sees the true owners of files
     // It gains no speed. On a node that is not root it spares the user namespace, in which a static program sees
     // other users as 65534. Off, since such a program holds up a drain. Turn it on for a static or Go program that
@@ -141,6 +148,7 @@ impl Options {
             input,
             buffered: self.buffered_writes,
             stays: self.no_moves,
+            one_way_udp: self.one_way_udp,
             unknown_pids: match self.unknown_pids {
                 None => UnknownPids::Fail,
                 Some(PidAnswer::Alive) => UnknownPids::Alive,

@@ -392,3 +392,45 @@ fn a_worker_gets_no_other_machines_file_in_its_directory() {
     assert_eq!(refused.expect(1, &["its own machine's files in /srv/local", "keep failing"]), "");
     assert_eq!(machines.script(&format!("cd /srv/same; {serve}")).expect(0, &[]), "equal\n");
 }
+
+/// Each machine's `/dev/log` leads to its own scratch, as it does to `/run` under systemd.
+#[test]
+fn syslog_goes_on_in_the_log_of_the_machine_to_which_its_stage_has_moved() {
+    // SAFETY: this flag leaves the table of descriptors shared.
+    unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
+    let own = "mount --make-rprivate /; mount -t tmpfs -o mode=755 none /srv; mkdir -m 1777 /srv/{shm,pts}; mount -t devpts none /srv/pts
+        cp -a /dev/{null,zero,full,random,urandom,fuse,fd,std*} /srv; ln -s /srv/scratch/log /srv; mount --move /srv /dev";
+    assert!(Command::new("bash").args(["-ec", own]).status().unwrap().success());
+    let machines = Machines::new();
+    let serve = |name: &str| {
+        let node = machines.list("nodes").into_iter().find(|it| it["name"] == name).unwrap();
+        let code = "import socket; it = socket.socket(1, 2); it.bind('/srv/scratch/log'); print('ready'); print(it.recv(99)); open(0).read()";
+        let mut server = machines
+            .start(&format!("umask 0; exec nsenter -m -t {} python3 -uc \"{code}\"", node["pid"]));
+        assert_eq!(server.read_line(), "ready", "{}", server.last_words());
+        server
+    };
+    let [mut b, mut c] = ["b", "c"].map(serve);
+    machines.prefer("c");
+    let code = "import syslog; syslog.openlog(logoption=syslog.LOG_NDELAY); print(1); syslog.syslog(input()); print(2); syslog.syslog(input())";
+    let mut job = machines.start(&format!("run 'python3 -uc \"{code}\"'"));
+    assert_eq!(job.read_line(), "1", "{}", job.last_words());
+    machines.ok("uncordon b");
+    let leave = |to| format!("{} --to {to}", machines.move_command("python3"));
+    machines.fails(
+        &leave("a"),
+        1,
+        &["it sends datagrams to /srv/scratch/log, and on the target that fails"],
+    );
+    machines.ok(&leave("b"));
+    machines.ok(&leave("c"));
+    job.feed(b"first\n");
+    assert_eq!(job.read_line(), "2");
+    assert!(c.read_line().contains("first"));
+    machines.ok(&leave("b"));
+    job.feed(b"second\n");
+    assert!(b.read_line().contains("second"));
+    for it in [job, b, c] {
+        it.finish().expect(0, &[]);
+    }
+}

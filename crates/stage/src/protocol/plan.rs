@@ -72,6 +72,8 @@ pub struct Plan {
     /// Stages with different keys from one machine get different pids. Without one, the pid is random.
     pub pid_key: Option<u64>,
     pub unknown_pids: UnknownPids,
+    /// Its UDP sockets only send, so they can be made again elsewhere. See `sockets/datagrams.rs`.
+    pub one_way_udp: bool,
     /// Its place among the stages of a pipeline, unless it is the only one.
     pub place_in_pipeline: Option<u32>,
     /// It is never to move, and so needs no namespaces.

@@ -24,9 +24,10 @@ const RULES: [Rule; 3] = [
     (libc::SYS_bind, NOT_IP),
     (libc::SYS_connect, NOT_IP),
 ];
+pub(super) const SYSTEM_LOG: &str = "/dev/log";
 /// The C library calls on these for any program, and gives them none of its files.
 const OF_THE_LIBRARY: [&str; 4] =
-    ["/dev/log", "/run/systemd/resolve", "/run/systemd/userdb", "/var/lib/sss/pipes"];
+    [SYSTEM_LOG, "/run/systemd/resolve", "/run/systemd/userdb", "/var/lib/sss/pipes"];
 /// Bounds what is remembered while some socket stays unexplained.
 const EXPLAINED_MAX: usize = 4096;
 

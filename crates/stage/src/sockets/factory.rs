@@ -33,6 +33,7 @@ use crate::supervisor::maker::Account;
 const FLAGS: SocketFlags = SocketFlags::NONBLOCK.union(SocketFlags::CLOEXEC);
 /// With larger packets, a program that has chosen a small buffer would wait for timers.
 const PACKET_BYTES: u32 = 4096;
+const LOOPBACK_PACKET_BYTES: u32 = 65_536;
 /// For what takes the kernel microseconds, unless it has to repeat a packet.
 const PATIENCE: Timespec = Timespec { tv_sec: 2, tv_nsec: 0 };
 const SETTINGS: [(&str, &str); 5] = [
@@ -52,11 +53,13 @@ pub(crate) struct Factory(pub Leash);
 pub(super) enum Order {
     /// For each, a socket like that and then its far end.
     StandIns(Vec<Description>),
+    /// For each, two TCP sockets like those, of which the first has called the second.
+    Loops(Vec<[Description; 2]>),
     /// Brings a socket and a `PrivateRoot`, and connects the one in the other unless the backlog is full.
     Dial { name: Name, credentials: [u32; 3] },
     /// Brings a Unix socket, connects it to a server with that name, and returns the server's end.
     Answer { name: Name, credentials: [u32; 3] },
-    /// New TCP sockets, all in one network. They are reset when they are closed. No `StandIns` may follow.
+    /// New TCP sockets, all in one network. They are reset when they are closed. No `StandIns` or `Loops` may follow.
     Blanks { is_v6: bool, count: usize },
     /// One socket, which asks about the others of that network.
     Diagnostics,
@@ -117,6 +120,7 @@ impl Factory {
             // The sockets' buffers then count as the program's memory.
             let made = once(&mut has_joined, || warrant.join_cgroup()).and_then(|()| match order {
                 Order::StandIns(wanted) => stand_ins(&wanted, &mut networks),
+                Order::Loops(wanted) => loops(&wanted, &mut networks),
                 Order::Dial { name, credentials } => dial_within(files, &name, credentials),
                 Order::Answer { name, credentials } => answer(files, &name, credentials),
                 Order::Blanks { is_v6, count } => {
@@ -154,23 +158,35 @@ fn stand_ins(wanted: &[Description], networks: &mut Vec<Diagnostics>) -> io::Res
     let mut sockets = Vec::new();
     for like in wanted {
         let pair = || match like.local {
-            Name::Ip(_) => tcp_pair(like),
+            Name::Ip(_) => tcp_pair(like, None),
             _ => PrivateRoot::new()?.enter(|| as_peer(like.credentials, || unix_pair(like))),
         };
-        // Connections that were made on two machines can have the same addresses.
-        sockets.extend(match pair() {
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    io::ErrorKind::AddrInUse | io::ErrorKind::AddrNotAvailable
-                ) =>
-            {
-                enter_new_network(networks).and_then(|()| pair())?
-            }
-            made => made?,
-        });
+        sockets.extend(where_free(pair, || enter_new_network(networks))?);
     }
     Ok(sockets)
+}
+
+fn loops(wanted: &[[Description; 2]], networks: &mut Vec<Diagnostics>) -> io::Result<Vec<OwnedFd>> {
+    // A program may count on the room that the machine's own loopback gives it.
+    let mut enter = || enter_network(networks, &[], LOOPBACK_PACKET_BYTES);
+    enter()?;
+    let mut sockets = Vec::new();
+    for [caller, called] in wanted {
+        sockets.extend(where_free(|| tcp_pair(caller, Some(called)), &mut enter)?);
+    }
+    Ok(sockets)
+}
+
+/// Connections that were made on two machines can have the same addresses.
+fn where_free(
+    pair: impl Fn() -> io::Result<[OwnedFd; 2]>,
+    enter_another: impl FnOnce() -> io::Result<()>,
+) -> io::Result<[OwnedFd; 2]> {
+    let taken = [io::ErrorKind::AddrInUse, io::ErrorKind::AddrNotAvailable];
+    match pair() {
+        Err(error) if taken.contains(&error.kind()) => enter_another().and_then(|()| pair()),
+        made => made,
+    }
 }
 
 fn dial_within(files: Vec<OwnedFd>, name: &Name, caller: [u32; 3]) -> io::Result<Vec<OwnedFd>> {
@@ -188,6 +204,14 @@ fn answer(files: Vec<OwnedFd>, name: &Name, server: [u32; 3]) -> io::Result<Vec<
 }
 
 fn enter_new_network(networks: &mut Vec<Diagnostics>) -> io::Result<()> {
+    enter_network(networks, &SETTINGS, PACKET_BYTES)
+}
+
+fn enter_network(
+    networks: &mut Vec<Diagnostics>,
+    settings: &[(&str, &str)],
+    packet_bytes: u32,
+) -> io::Result<()> {
     let set = |name, value| fs::write(format!("/proc/sys/net/{name}"), value);
     // SAFETY: this flag leaves the table of descriptors alone.
     let unshare = || unsafe { unshare_unsafe(UnshareFlags::NEWNET) };
@@ -198,10 +222,10 @@ fn enter_new_network(networks: &mut Vec<Diagnostics>) -> io::Result<()> {
         if geteuid().is_root() && set("ipv4/tcp_child_ehash_entries", "4096").is_ok() {
             unshare()?;
         }
-        SETTINGS.into_iter().try_for_each(|(name, value)| set(name, value))?;
+        settings.iter().try_for_each(|&(name, value)| set(name, value))?;
         networks.extend(Diagnostics::open());
         let routing = Routing::open()?;
-        routing.bring_up_loopback(PACKET_BYTES)?;
+        routing.bring_up_loopback(packet_bytes)?;
         if set("ipv6/ip_nonlocal_bind", "1").is_ok() {
             routing.own_all(libc::AF_INET6).ok();
         }
@@ -210,7 +234,7 @@ fn enter_new_network(networks: &mut Vec<Diagnostics>) -> io::Result<()> {
     enter().map_err(|it| io::Error::other(format!("cannot make a network namespace: {it}")))
 }
 
-fn tcp_pair(like: &Description) -> io::Result<[OwnedFd; 2]> {
+fn tcp_pair(like: &Description, peer: Option<&Description>) -> io::Result<[OwnedFd; 2]> {
     let bound = |name: &Name, prepare: &dyn Fn(&OwnedFd) -> io::Result<()>| {
         let socket = blank(name.is_v6())?;
         prepare(&socket)?;
@@ -218,7 +242,11 @@ fn tcp_pair(like: &Description) -> io::Result<[OwnedFd; 2]> {
         io::Result::Ok(socket)
     };
     let near = bound(&like.local, &|it| like.options.give_early(it))?;
-    let far = join(&near, bound(&like.peer.canonical(), &|_| Ok(()))?, &like.peer)?;
+    let listener = match peer {
+        Some(peer) => bound(&peer.local, &|it| peer.options.give_early(it))?,
+        None => bound(&like.peer.canonical(), &|_| Ok(()))?,
+    };
+    let far = join(&near, listener, &like.peer)?;
     Ok([near, far])
 }
 

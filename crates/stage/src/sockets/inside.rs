@@ -1,9 +1,10 @@
 //! The sockets that lead nowhere outside a stage, and so are simply made again: Unix listeners in its
-//! `TMPDIR`, its connections to itself, and TCP sockets that it has not used yet.
+//! `TMPDIR`, its Unix connections to itself, and TCP sockets that it has not used yet.
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
@@ -107,7 +108,7 @@ impl SavedInside {
             made.extend([(accepted, server), (caller, client)]);
         }
         for (_, like) in &self.unused {
-            made.push((unused(like, user)?, like));
+            made.push((make_as_user(like, user, |_| Ok(()))?, like));
         }
         let complete = |(socket, like): (OwnedFd, &Description)| {
             like.options.give_early(&socket)?;
@@ -126,8 +127,16 @@ fn join(server: &Description, client: &Description) -> io::Result<(OwnedFd, Owne
 }
 
 /// A firewall goes by the user and the cgroup that have made a socket.
-fn unused(like: &Description, user: &User) -> io::Result<OwnedFd> {
-    let family = if like.local.is_v6() { AddressFamily::INET6 } else { AddressFamily::INET };
+pub(super) fn make_as_user(
+    like: &Description,
+    user: &User,
+    address: impl FnOnce(&OwnedFd) -> io::Result<()>,
+) -> io::Result<OwnedFd> {
+    let family = match like.local {
+        Name::Ip(SocketAddr::V4(_)) => AddressFamily::INET,
+        Name::Ip(SocketAddr::V6(_)) => AddressFamily::INET6,
+        _ => AddressFamily::UNIX,
+    };
     let make = || socket_with(family, like.kind(), SocketFlags::CLOEXEC, None);
     let (ours, theirs) = Leash::pair()?;
     in_child(None, || {
@@ -135,7 +144,9 @@ fn unused(like: &Description, user: &User) -> io::Result<OwnedFd> {
         user.take_rights(CapabilitySet::empty())?;
         // The program may have set options in a network of its own that it may not set in the machine's.
         let socket = make()?;
+        like.options.give_early(&socket)?;
         like.options.give(&socket)?;
+        address(&socket)?;
         theirs.send_now(&0_u8, &[socket.as_fd()])
     })?;
     Ok(ours.await_message::<u8>()?.1.pop().ok_or(Errno::MFILE)?)

@@ -39,7 +39,7 @@ pub(super) const RULES: [Rule; 4] = [
 /// The kernel refuses a call to a vacant port of its own at once.
 const REFUSAL_PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// The C library's, for any program.
-const NAME_SERVERS_PORT: u16 = 53;
+pub(super) const NAME_SERVERS_PORT: u16 = 53;
 /// It asks this server, which gives it a file, and so is none of those that `contacts` overlooks.
 const NAME_CACHE: &str = "/run/nscd";
 
@@ -255,7 +255,7 @@ fn serves(own: &OwnedFd, caller: &OwnedFd, name: &Name) -> bool {
     is_bound_there && socket_type(own) == socket_type(caller) && Name::of_peer(own) == Name::None
 }
 
-fn machine() -> io::Result<String> {
+pub(super) fn machine() -> io::Result<String> {
     fs::read_to_string("/proc/sys/kernel/random/boot_id")
 }
 

@@ -9,12 +9,14 @@ mod census;
 mod contacts;
 mod control;
 mod crashes;
+mod datagrams;
 mod declared;
 mod description;
 mod factory;
 mod far_unix;
 mod inside;
 mod local;
+mod loops;
 mod netlink;
 mod options;
 mod passed;
@@ -46,6 +48,7 @@ use self::census::Watch;
 use self::contacts::Contacts;
 use self::control::Control;
 use self::crashes::{Crashes, Failures};
+use self::datagrams::Sender;
 use self::declared::{Declared, SavedDeclared};
 use self::description::Description;
 pub(crate) use self::description::Name;
@@ -53,10 +56,13 @@ pub(crate) use self::factory::Factory;
 use self::far_unix::FarUnix;
 use self::inside::SavedInside;
 use self::local::LocalServers;
+use self::loops::Loop;
 pub(crate) use self::netlink::{has_peer_closed, is_peer_blocked};
 use self::port::{Port, SavedAtPort};
 use self::queue::Queue;
-use self::socket_calls::{Ends, is_unix, readiness, state, tcp_info, unacknowledged_bytes};
+use self::socket_calls::{
+    Ends, check_has_not_failed, has_shut_reading, is_unix, readiness, unacknowledged_bytes,
+};
 pub(crate) use self::survey::Listing;
 use self::survey::{Found, Survey};
 use self::unheard::Unheard;
@@ -69,6 +75,8 @@ use crate::supervisor::{Warden, cell, filter};
 pub(crate) struct SavedSockets {
     /// By what CRIU calls them.
     connections: Vec<(String, Connection)>,
+    loops: Vec<Loop>,
+    senders: Vec<Sender>,
     port: Vec<SavedAtPort>,
     declared: Vec<SavedDeclared>,
     controls: Vec<Control>,
@@ -114,6 +122,7 @@ pub(crate) struct Sockets {
     crashes: Option<Crashes>,
     /// It has come from another node.
     has_moved: bool,
+    has_one_way_udp: bool,
 }
 
 /// See `SocketOrder::Lend`.
@@ -136,6 +145,8 @@ impl SavedSockets {
         self.connections
             .iter()
             .map(|it| &it.0)
+            .chain(self.loops.iter().flat_map(|it| &it.0).map(|it| &it.name))
+            .chain(self.senders.iter().map(|it| &it.name))
             .chain(at_port)
             .chain(self.declared.iter().map(|it| &it.name))
             .chain(self.controls.iter().map(|it| &it.name))
@@ -152,16 +163,12 @@ pub(crate) fn peer_of(socket: u64) -> io::Result<Option<u64>> {
 
 impl Connection {
     fn new(relay: RelayId, socket: &OwnedFd, [unread, unsent]: [Queue; 2]) -> io::Result<Self> {
-        let awaits_fin = [state::ESTABLISHED, state::FIN_WAIT_1, state::FIN_WAIT_2];
-        let has_shut_reading = readiness(socket).contains(PollFlags::RDHUP)
-            && awaits_fin.contains(&tcp_info(socket).tcpi_state);
+        let has_shut_reading = has_shut_reading(socket);
         Ok(Self { relay, description: Description::of(socket)?, unread, unsent, has_shut_reading })
     }
 
     fn between(relay: RelayId, near: &OwnedFd, far: &OwnedFd) -> io::Result<Self> {
-        if (readiness(near) | readiness(far)).contains(PollFlags::ERR) {
-            return Err(io::Error::other("one of its connections has just failed; try again"));
-        }
+        [near, far].into_iter().try_for_each(check_has_not_failed)?;
         Self::new(relay, near, [Queue::between(far, near)?, Queue::between(near, far)?])
     }
 }
@@ -173,6 +180,7 @@ impl Sockets {
             port: plan.port().map(Port::new),
             declared: plan.unix_paths.iter().cloned().map(Declared::new).collect(),
             contacts: Contacts::new(may_filter),
+            has_one_way_udp: plan.one_way_udp,
             ..Self::default()
         }
     }
@@ -288,6 +296,9 @@ impl Warden {
         self.reset_lost_unix()?;
         let scratch = self.scratch.as_ref().ok_or(Errno::INVAL)?.path();
         let found = Survey::of(listing, &self.sockets, scratch)?;
+        saved.senders =
+            found.senders.into_iter().map(|it| self.save_sender(it)).collect::<io::Result<_>>()?;
+        saved.loops = found.loops.into_iter().map(Loop::of).collect::<io::Result<_>>()?;
         let ends = loan.parcel.map_or(Ok(Vec::new()), parcel::unpack)?;
         let mut far_ends: BTreeMap<_, _> = loan.relays.into_iter().zip(ends).collect();
         let by_ends: BTreeMap<_, _> =
@@ -341,6 +352,10 @@ impl Warden {
         self.sockets.crashes.iter_mut().for_each(|it| it.is_arriving = true);
         let mut restore = || {
             let mut sockets = self.make_stand_ins(&saved.connections)?;
+            sockets.extend(self.restore_loops(&saved.loops)?);
+            for sender in &saved.senders {
+                sockets.push(self.restore_sender(sender)?);
+            }
             for at_port in &saved.port {
                 sockets.push(self.restore_at_port(at_port)?);
             }

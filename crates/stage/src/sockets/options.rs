@@ -10,6 +10,8 @@ use super::socket_calls::{number, option, set_number, set_option};
 
 pub(super) const SO_PASSRIGHTS: i32 = 83;
 const SO_BUF_LOCK: i32 = 72;
+/// It gives the port of a UDP socket.
+const IP_PROTOCOL: i32 = 52;
 const TCP_TX_DELAY: i32 = 37;
 const VALUE_BYTES_MAX: usize = 40;
 
@@ -93,6 +95,83 @@ const UNCARRIED: [(i32, &str, i32); 4] = [
     (SO_BINDTOIFINDEX, "SO_BINDTODEVICE", 0),
 ];
 
+/// A TCP socket shows values for some of these that it cannot be given.
+const CARRIED_FOR_DATAGRAMS: [(i32, &[i32]); 3] = [
+    (SOL_IP, &[IP_MULTICAST_TTL, IP_MULTICAST_LOOP, IP_MULTICAST_ALL]),
+    (
+        SOL_IPV6,
+        &[
+            IPV6_MULTICAST_HOPS,
+            IPV6_MULTICAST_LOOP,
+            IPV6_MULTICAST_ALL,
+            IPV6_RECVPKTINFO,
+            IPV6_DONTFRAG,
+        ],
+    ),
+    (SOL_UDP, &[UDP_CORK, UDP_SEGMENT, UDP_GRO]),
+];
+/// The highest that is compared at each level. Above those for IP are the packet filter's.
+const COMPARED: [(i32, i32); 4] = [(SOL_SOCKET, 127), (SOL_IP, 63), (SOL_IPV6, 78), (SOL_UDP, 127)];
+/// These differ between any two sockets, follow from those that are carried, or change something when they are read.
+const UNCOMPARED: [(i32, &[i32]); 3] = [
+    (
+        SOL_SOCKET,
+        &[
+            SO_ERROR,
+            SO_SNDBUF,
+            SO_RCVBUF,
+            SO_BUF_LOCK,
+            SO_PEERCRED,
+            SO_PEERGROUPS,
+            SO_PEERPIDFD,
+            SO_MEMINFO,
+            SO_COOKIE,
+            SO_INCOMING_CPU,
+            SO_RCVTIMEO_NEW,
+            SO_SNDTIMEO_NEW,
+        ],
+    ),
+    (SOL_IP, &[IP_PROTOCOL]),
+    (SOL_IPV6, &[IPV6_V6ONLY]),
+];
+
+/// What a socket for datagrams has besides its `Options`, each with its level and its name.
+#[derive(Serialize, Deserialize)]
+pub(super) struct DatagramOptions(Vec<(i32, i32, Vec<u8>)>);
+
+impl DatagramOptions {
+    /// Fails if the socket differs from a `new` one in any option that is not carried.
+    pub fn of(socket: &OwnedFd, new: &OwnedFd) -> io::Result<Self> {
+        let mut changed = Vec::new();
+        let all =
+            COMPARED.into_iter().flat_map(|(level, last)| (1..=last).map(move |it| (level, it)));
+        let is_in = |lists: &[(i32, &[i32])], (level, name)| {
+            lists.iter().any(|it| it.0 == level && it.1.contains(&name))
+        };
+        for it @ (level, name) in all.filter(|&it| !is_in(&UNCOMPARED, it) && !is_in(&CARRIED, it))
+        {
+            // The size of a filter is counted in steps, but `uncarried` has made sure that there is none.
+            let value = |socket| option(socket, level, name, VALUE_BYTES_MAX);
+            match (value(socket), value(new)) {
+                (Ok(its), Ok(usual)) if its != usual && is_in(&CARRIED_FOR_DATAGRAMS, it) => {
+                    changed.push((level, name, its));
+                }
+                (Ok(its), Ok(usual)) if its != usual => {
+                    return Err(io::Error::other(format!(
+                        "whose option {name} at level {level} cannot move"
+                    )));
+                }
+                _ => {}
+            }
+        }
+        Ok(Self(changed))
+    }
+
+    pub fn give(&self, socket: &OwnedFd) -> io::Result<()> {
+        self.0.iter().try_for_each(|(level, name, value)| set_option(socket, *level, *name, value))
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Options {
     /// One for each of `CARRIED`, if the socket has that.
@@ -153,11 +232,12 @@ pub(super) fn uncarried(socket: &OwnedFd) -> Option<&'static str> {
 pub(super) fn with_room_for<T>(socket: &OwnedFd, bytes: usize, work: impl FnOnce() -> T) -> T {
     let [size, chosen] = [SO_SNDBUF, SO_BUF_LOCK].map(|it| number(socket, SOL_SOCKET, it));
     // Only root can pass the machine's limit.
-    for name in [SO_SNDBUF, SO_SNDBUFFORCE] {
-        set_number(socket, SOL_SOCKET, name, bytes.clamp(64 << 10, 1 << 28) as i32).ok();
-    }
+    let resize = |bytes| {
+        [SO_SNDBUF, SO_SNDBUFFORCE].map(|it| set_number(socket, SOL_SOCKET, it, bytes).ok())
+    };
+    resize(bytes.clamp(64 << 10, 1 << 28) as i32);
     let result = work();
-    size.and_then(|size| set_number(socket, SOL_SOCKET, SO_SNDBUF, size / 2)).ok();
+    size.map(|size| resize(size / 2)).ok();
     chosen.and_then(|chosen| set_number(socket, SOL_SOCKET, SO_BUF_LOCK, chosen)).ok();
     result
 }

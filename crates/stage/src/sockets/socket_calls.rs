@@ -79,6 +79,20 @@ pub(crate) fn refuses_bytes(socket: impl AsFd) -> bool {
         && send(socket, &[], SendFlags::DONTWAIT | SendFlags::NOSIGNAL) == Err(Errno::PIPE)
 }
 
+/// Whether a TCP socket reads no more by its own choice, and not by its peer's.
+pub(super) fn has_shut_reading(socket: impl AsFd) -> bool {
+    let awaits_fin = [state::ESTABLISHED, state::FIN_WAIT_1, state::FIN_WAIT_2];
+    readiness(&socket).contains(PollFlags::RDHUP)
+        && awaits_fin.contains(&tcp_info(socket).tcpi_state)
+}
+
+pub(super) fn check_has_not_failed(connection: impl AsFd) -> io::Result<()> {
+    if readiness(connection).contains(PollFlags::ERR) {
+        return Err(io::Error::other("one of its connections has just failed; try again"));
+    }
+    Ok(())
+}
+
 /// For the far end of a Unix stand-in: from now on it may have the supervisor's *seal* behind the program's
 /// bytes. See `far_unix`. The option means nothing else to such a socket, and both halves of a stage see it.
 pub(crate) fn expect_seal(far: impl AsFd) -> io::Result<()> {

@@ -1,6 +1,6 @@
 //! What a move is to do with each socket of a held program, or why it cannot.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -11,6 +11,7 @@ use rustix::event::PollFlags;
 use rustix::net::sockopt::{socket_acceptconn, socket_domain, socket_protocol, socket_type};
 use rustix::net::{AddressFamily, SocketType, getpeername, ipproto};
 
+use super::datagrams::has_waiting;
 use super::description::Name;
 use super::netlink::Diagnostics;
 use super::socket_calls::{Ends, number, readiness, state, tcp_info};
@@ -44,10 +45,14 @@ pub(super) struct Survey {
     pub in_tmpdir: Vec<Bound>,
     /// The Unix connections that have both ends in the stage.
     pub pairs: Vec<[Found; 2]>,
+    /// The TCP connections that have.
+    pub loops: Vec<[Found; 2]>,
     pub unused: Vec<Found>,
+    /// UDP sockets, and Unix ones for datagrams that have no name. `datagrams` judges them further.
+    pub senders: Vec<Found>,
     /// Those whose peers have yet to be looked at.
     halves: BTreeMap<u64, Found>,
-    tcp_ends: BTreeSet<Ends>,
+    tcp_ends: BTreeMap<Ends, u64>,
 }
 
 /// A Unix socket that has a path and no peer.
@@ -73,6 +78,10 @@ impl Survey {
                 readiness(&socket).contains(PollFlags::ERR) && getpeername(&socket).is_ok();
             let found = Found { inode, holder, name: known_as(&info, inode), socket };
             let verdict = match family {
+                AddressFamily::UNIX if is_nameless && is_lone_sender(&found.socket) => {
+                    survey.senders.push(found);
+                    Ok(())
+                }
                 AddressFamily::UNIX if is_nameless => judge_queue(&found.socket, &info)?,
                 _ if let Err(why) = judge_options(&found.socket) => Err(why),
                 // A reset comes behind a descriptor of the supervisor's, and is the truer reason.
@@ -98,14 +107,27 @@ impl Survey {
         let is_tcp = tcp_info(&found.socket).tcpi_state != 0
             && socket_protocol(&found.socket)? == Some(ipproto::TCP);
         let list = match Name::of(&found.socket) {
+            _ if socket_type(&found.socket)? == SocketType::DGRAM
+                && socket_protocol(&found.socket)? == Some(ipproto::UDP) =>
+            {
+                &mut self.senders
+            }
             _ if known.port.as_ref().is_some_and(|it| it.has(&found.socket)) => &mut self.at_port,
             Name::Ip(it) if it.port() == 0 && it.ip().is_unspecified() && is_tcp => {
                 &mut self.unused
             }
-            _ if let Err(why) = judge_ip(&found.socket, &mut self.tcp_ends)? => {
-                return Ok(Err(why));
+            _ if let Err(why) = judge_ip(&found.socket)? => return Ok(Err(why)),
+            _ if let Some(inode) =
+                Ends::of_peer(&found.socket).and_then(|it| self.tcp_ends.get(&it))
+                && let Some(index) = self.outward.iter().position(|it| it.inode == *inode) =>
+            {
+                self.loops.push([self.outward.remove(index), found]);
+                return Ok(Ok(()));
             }
-            _ => &mut self.outward,
+            _ => {
+                self.tcp_ends.extend(Ends::of(&found.socket).map(|it| (it, found.inode)));
+                &mut self.outward
+            }
         };
         list.push(found);
         Ok(Ok(()))
@@ -117,11 +139,8 @@ impl Survey {
         if is_datagram && names[0] != Name::None {
             return Ok(Err(listens_here(&names[0])));
         } else if is_datagram {
-            // Only a send shows that the server has gone, and the program must be told by that very call.
-            return Ok(Err(format!(
-                "has a socket for datagrams to {}, which cannot move",
-                names[1]
-            )));
+            self.senders.push(found);
+            return Ok(Ok(()));
         } else if readiness(&found.socket).contains(PollFlags::ERR) {
             return Ok(Err(
                 "has an error waiting in a Unix socket; it can move once it has read that".into(),
@@ -169,6 +188,14 @@ impl Survey {
     }
 }
 
+/// For a Unix socket without a name. Any other has a peer from `socketpair`, or something that `judge_queue` must see.
+fn is_lone_sender(socket: &OwnedFd) -> bool {
+    socket_type(socket) == Ok(SocketType::DGRAM)
+        && getpeername(socket).is_err()
+        && !has_waiting(socket)
+        && judge_options(socket).is_ok()
+}
+
 fn listens_here(name: &Name) -> String {
     format!(
         "listens on the Unix socket {name}, where callers look for it on this machine; a stream moves in \
@@ -188,13 +215,14 @@ fn judge_options(socket: &OwnedFd) -> Verdict {
     uncarried.map_or(Ok(()), |it| Err(format!("uses {it} on a socket, which cannot move")))
 }
 
-/// `earlier` has the connections that have passed so far.
-fn judge_ip(socket: &OwnedFd, earlier: &mut BTreeSet<Ends>) -> io::Result<Verdict> {
+fn judge_ip(socket: &OwnedFd) -> io::Result<Verdict> {
     let (local, peer, info) = (Name::of(socket), Name::of_peer(socket), tcp_info(socket));
     let was_connected = info.tcpi_bytes_acked > 0 || info.tcpi_bytes_received > 0;
     let why = match info.tcpi_state {
-        _ if socket_protocol(socket)? != Some(ipproto::TCP) => "which is not for TCP",
-        _ if socket_type(socket)? != SocketType::STREAM => "which is not for TCP",
+        _ if socket_protocol(socket)? != Some(ipproto::TCP) => {
+            "which is neither for TCP nor for UDP"
+        }
+        _ if socket_type(socket)? != SocketType::STREAM => "which is neither for TCP nor for UDP",
         state::LISTEN => {
             "where callers look for it on this machine; a server moves under `serve --port`"
         }
@@ -205,13 +233,7 @@ fn judge_ip(socket: &OwnedFd, earlier: &mut BTreeSet<Ends>) -> io::Result<Verdic
         _ if matches!(peer, Name::Ip(SocketAddr::V6(it)) if it.scope_id() != 0) => {
             "which is an address on one of this machine's links"
         }
-        _ if Ends::of_peer(socket).is_some_and(|peer| earlier.contains(&peer)) => {
-            "whose peer is in its own stage; a Unix socket in $TMPDIR would move"
-        }
-        _ => {
-            earlier.extend(Ends::of(socket));
-            return Ok(Ok(()));
-        }
+        _ => return Ok(Ok(())),
     };
     Ok(Err(format!("has a network socket at {local}, {why}")))
 }

@@ -51,6 +51,11 @@ impl Unheard {
         }
     }
 
+    /// A socket that has come in a move was counted where it was made.
+    pub fn on_carried(&mut self, cookie: u64) {
+        self.explained.insert(cookie);
+    }
+
     /// The thread waits in a `connect` or a `sendto`. Says whether that is the first for one of these sockets.
     pub fn on_addressed(&mut self, call: &Call) -> bool {
         let socket = (self.count > 0).then(|| call.socket()).flatten();

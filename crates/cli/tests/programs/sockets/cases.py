@@ -846,8 +846,11 @@ def shares() -> None:
     connection.recv(1)
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as log:
         log.connect("log.sock")
-        ask("stay datagrams to log.sock")
-    ask("move 1")
+        ask("move 1")
+        socket.send_fds(log, [b"x"], [os.pipe()[0]])
+        connection.sendall(b"y")
+        connection.recv(1)
+        ask("stay with a process outside its stage")
 
 
 def shares_peer(listener: socket.socket) -> None:
@@ -857,7 +860,7 @@ def shares_peer(listener: socket.socket) -> None:
     while (message := socket.recv_fds(connection, 1, 1))[0]:
         for file in kept:
             os.close(file)
-        kept = message[1]
+        kept = socket.recv_fds(log, 1, 1)[1] if message[0] == b"y" else message[1]
         connection.sendall(b"x")
 
 
@@ -891,12 +894,6 @@ def pass_descriptor() -> None:
     ask("move 1")
     socket.send_fds(connection, [b"x"], [0])
     assert connection.recv(1) == b"x"
-
-
-def udp() -> None:
-    with socket.socket(type=socket.SOCK_DGRAM) as sender:
-        sender.sendto(b"x", ADDRESS)
-        ask("move 1")
 
 
 def messages() -> None:

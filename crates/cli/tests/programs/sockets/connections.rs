@@ -267,12 +267,6 @@ fn the_buffers_of_connections_stay_within_the_quota() {
 }
 
 #[test]
-#[should_panic(expected = "which is not for TCP")]
-fn a_stage_that_keeps_a_udp_socket_open_moves() {
-    holds(&rig(), "udp", "tcp");
-}
-
-#[test]
 #[should_panic(expected = "in pass_descriptor")]
 fn a_descriptor_can_be_passed_to_a_server_after_a_move() {
     holds(&rig(), "pass_descriptor", "unix");

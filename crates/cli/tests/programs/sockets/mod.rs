@@ -7,6 +7,7 @@ mod fifos;
 mod local;
 mod losses;
 mod passing;
+mod sequences;
 mod servers;
 mod sharing;
 mod unix;
