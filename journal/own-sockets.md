@@ -70,3 +70,5 @@ gunicorn 20 and `http.server` under wrk, had 20 moves each too. Every answer was
 - **Unix datagrams** were carried at first. But after the server had restarted, the first one was accepted and dropped, where the kernel fails the call and `syslog` sends it again. They refuse the move.
 - **Some failures are still clean ends,** as they are without Driftline: of a child that exits with a failure or dies of `SIGTERM`, and on a node that is not root, of one that lives for only a moment. Nothing tells whose a closed socket was, so counting every failed child would reset the connections of most healthy servers.
 - **A machine's Unix server reads a clean end** when its client or the anchor is lost, since only unread bytes of its own could reset it.
+
+[Datagrams, and connections within a stage,](datagrams-and-loops.md) came later.
