@@ -35,6 +35,16 @@ Copying bytes that the receiver has yet to acknowledge takes `TCP_REPAIR`, which
 A socket for datagrams is compared with a new one in every option, and any difference that is not carried refuses the move. That met two surprises. `IP_PROTOCOL` gives a UDP socket's port. And CRIU had restored a Unix socket without a peer with an `SO_PEERCRED`
 that the original lacked, so the warden now makes those too. No call shows that a socket is shut down for writing, so the warden sends a byte from a null pointer, which fails with `EPIPE` or else with `EFAULT`.
 
+## An independent test
+
+Each program ran under `--churn 8` on three nodes and checked its own bytes, or was compared with an unmoved run.
+
+- **TCP pairs:** both directions at full speed between threads, between processes, with small buffers, over IPv6 and in Node.js; 300 pairs at once; half-closes, resets, a cork, a low-water mark, urgent bytes, edge-triggered `epoll`, and a writer that closed with bytes unsent.
+- **Datagrams:** numbered ones from Python to a slow Unix server (connected, by `sendto`, abstract), and by UDP from Python, Node.js and Java. Each came once and in order. A client that awaited UDP answers, without the flag, moved only between its questions and lost none.
+
+Ten of these cases ran by CRIU too, and ten on nodes that were not root. A stage with all three kinds outlived a drain, a paused target and a killed one. No answer was wrong.
+Without root, a Unix client of a server outside its stage is refused, as is a pair with bytes on their way. A socket that is its own peer was refused with an unhelpful reason, and now has a true one. It did not try `/dev/log`, restarts of servers, `serve` or a second machine.
+
 ## What was left
 
 A listener on a side port, inotify and System V memory still refuse the move. The first needs an anchor that accepts. The second would miss the events between two watches, and the third needs its segments carried by the warden, as CRIU shares the stage's IPC namespace. None was begun.

@@ -233,6 +233,7 @@ fn judge_ip(socket: &OwnedFd) -> io::Result<Verdict> {
         _ if matches!(peer, Name::Ip(SocketAddr::V6(it)) if it.scope_id() != 0) => {
             "which is an address on one of this machine's links"
         }
+        _ if local == peer => "which is its own peer",
         _ => return Ok(Ok(())),
     };
     Ok(Err(format!("has a network socket at {local}, {why}")))

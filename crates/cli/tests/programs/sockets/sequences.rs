@@ -140,3 +140,9 @@ fn so_does_one_whose_server_had_an_abstract_name_and_has_closed() {
 server.bind('\0log'); it.connect('\0log'); server.close()";
     stays(&open_to_all(), code, &["@log, whose server has closed"]);
 }
+
+#[test]
+fn a_tcp_socket_that_is_its_own_peer_stays() {
+    let code = "it = socket.socket(); it.bind(('127.0.0.1', 0)); it.connect(it.getsockname())";
+    stays(&open_to_all(), code, &["which is its own peer"]);
+}
