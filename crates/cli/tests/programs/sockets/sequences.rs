@@ -9,7 +9,7 @@ use crate::shell::open_to_all;
 use crate::state::{COMMAND, moves, start_by, stays};
 use crate::{Job, Rig, as_nobody};
 
-const SEQUENCE: &str = "/usr/bin/python3 -u sequences.py";
+const SEQUENCE: &str = "/usr/bin/python3 sequences.py";
 
 fn plain(rig: &Rig, line: &str) -> Command {
     let mut shell = Command::new("sh");
