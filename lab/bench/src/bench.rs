@@ -22,7 +22,7 @@ use crate::meter::{self, Readings};
 use crate::overload::Watcher;
 use crate::priority::Raised;
 use crate::progress::Progress;
-use crate::report::{Report, Run};
+use crate::report::{Report, Run, slowest};
 use crate::site::Site;
 use crate::trend;
 use crate::workload::{Scale, Workload, WorkloadError};
@@ -33,6 +33,8 @@ pub struct BenchOptions {
     pub seed: u64,
     /// Where to keep the history.
     pub history: Option<PathBuf>,
+    /// Where to list the slowest writes.
+    pub slowest: Option<PathBuf>,
     /// The `driftline` binary, which the nodes run.
     pub binary: PathBuf,
     /// Added to each packet between nodes.
@@ -60,8 +62,8 @@ pub enum BenchError {
     Control(#[from] ClientError),
     #[error(transparent)]
     History(#[from] FileError),
-    #[error("cannot write the history to {}: {cause}", path.display())]
-    HistoryPath { path: PathBuf, cause: io::Error },
+    #[error("cannot write {what} to {}: {cause}", path.display())]
+    Output { what: &'static str, path: PathBuf, cause: io::Error },
     #[error("could not open the workload's groups: {0}")]
     Opening(String),
     #[error("node n{node} failed the harness: {problem}")]
@@ -81,9 +83,10 @@ pub enum BenchError {
 /// Call this on the main thread, before any other exists: it may enter a network namespace.
 pub fn bench(mut options: BenchOptions) -> Result<Report, BenchError> {
     let workload = Workload::load(&options.workload)?.scaled(options.scale)?;
-    if let Some(path) = &options.history {
-        File::create(path)
-            .map_err(|cause| BenchError::HistoryPath { path: path.clone(), cause })?;
+    let outputs = [("the history", &options.history), ("the slowest writes", &options.slowest)];
+    for (what, path) in outputs {
+        let Some(path) = path.clone() else { continue };
+        File::create(&path).map_err(|cause| BenchError::Output { what, path, cause })?;
     }
     if options.machines.is_some() && !workload.faults.is_empty() {
         let problem = "on other machines the faults are yours to make; leave out every [[fault]]";
@@ -94,7 +97,8 @@ pub fn bench(mut options: BenchOptions) -> Result<Report, BenchError> {
         return Err(BenchError::Machines(problem.to_owned()));
     }
     let network = faults::network(&workload, options.delay)?;
-    let progress = Progress::new(options.progress, options.machines.is_some());
+    let is_followed = options.machines.is_some() || options.slowest.is_some();
+    let progress = Progress::new(options.progress, is_followed);
     progress.say(format!("starting {} nodes", workload.nodes));
     let _copy = crate::binary::copy_for(&workload, &mut options.binary)?;
     let (_scratch, site, archive) = start(&workload, &mut options, network)?;
@@ -137,7 +141,12 @@ fn run(
         let checked = driftline_history::check_files(&files);
         merging.map(join).transpose().and(checked)
     })?;
-    Ok(Report::of(&Run { workload, seed, timeline, ledger, readings, checked, survey })?)
+    let run = Run { workload, seed, timeline, ledger, readings, checked, survey };
+    let report = Report::of(&run)?;
+    if let Some(path) = &options.slowest {
+        slowest::list(&run, &report.writes, File::create(path)?)?;
+    }
+    Ok(report)
 }
 
 /// The archive is in the cluster's directory, or else in the one that is returned.

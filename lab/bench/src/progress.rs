@@ -18,7 +18,7 @@ pub struct Progress {
 }
 
 impl Progress {
-    /// `announces` is for an operator who must time faults of their own.
+    /// `announces` is for an operator who must time faults, or a trace, of their own.
     pub fn new(wanted: bool, announces: bool) -> Self {
         let bar = if wanted { ProgressBar::new_spinner() } else { ProgressBar::hidden() };
         if let Ok(style) = ProgressStyle::with_template("{spinner} [{elapsed}] {wide_msg}") {

@@ -26,6 +26,9 @@ pub struct Args {
     /// Keep the record of every call, move and fault, for `driftline check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    /// List the slowest 1% of the writes as CSV, and say on stderr when the measured time begins
+    #[arg(long, value_name = "FILE")]
+    slowest: Option<PathBuf>,
     /// Also write the report as one web page, with plots
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
@@ -109,6 +112,7 @@ impl Args {
             workload,
             seed,
             history,
+            slowest: self.slowest,
             binary,
             delay: delay.into(),
             arbiter: arbiter.map(Into::into),

@@ -163,6 +163,12 @@ pub struct WriteFact {
     pub due: Nanos,
     /// When the record was first due on any stream.
     pub first_due: Nanos,
+    /// When the call was made.
+    pub called: Nanos,
+    /// Where the call was made, and where the last byte was read. For one that was never read, the former twice.
+    pub nodes: [Node; 2],
+    /// For how much of its wait its writer or its reader was frozen for a move.
+    pub frozen: Nanos,
     pub saved: Option<Nanos>,
     /// The call returned an error. With neither this nor `saved`, it never returned.
     pub failed: bool,

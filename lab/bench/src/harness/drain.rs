@@ -24,6 +24,8 @@ pub struct Drained {
     pub cut_short: bool,
     /// For instances that were still at work `HUNG_AFTER` the load stopped: when each process ended.
     pub late_exits: BTreeMap<Slot, Vec<Nanos>>,
+    /// By node.
+    pub last_exits: BTreeMap<u32, Nanos>,
 }
 
 struct Limits {

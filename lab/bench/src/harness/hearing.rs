@@ -152,6 +152,9 @@ impl Harness<'_> {
     fn on_running(&mut self, node: u32, member: MemberId, process: ProcessId) {
         let known = self.rig.world[member].life == Life::Running;
         self.rig.world.runs(member, process, node);
+        if self.rig.timeline.is_none() {
+            self.rig.ledger.last_starts.insert(node, now());
+        }
         if known {
             self.rig.release_mail(member);
         } else {

@@ -18,6 +18,8 @@ mod rig;
 mod vitals;
 mod world;
 
+use std::collections::BTreeMap;
+
 use driftline_core::ProcessId;
 use driftline_history::{Nanos, Node, Records, What};
 use driftline_node::control::Request;
@@ -76,8 +78,11 @@ pub struct Harness<'w> {
 #[derive(Debug, Default)]
 pub struct Ledger {
     pub streams_open: u64,
+    pub began: Nanos,
     /// How long it took to open every group.
     pub opening: Nanos,
+    /// By node, in the opening.
+    pub last_starts: BTreeMap<u32, Nanos>,
     /// When each was due.
     pub skipped_moves: Vec<Nanos>,
     pub abandoned: Vec<(Slot, Due)>,
@@ -179,7 +184,7 @@ impl<'w> Harness<'w> {
         }
         self.doors.repair(&mut self.rig, self.site);
         self.open_until(|it| it.doors.are_open())?;
-        self.rig.ledger.opening = now() - began;
+        (self.rig.ledger.began, self.rig.ledger.opening) = (began, now() - began);
         // Every source must have been told before its first arrival is due.
         let real = self.site.cluster().filter(|_| workload.has_real_processes());
         let notice = 100 * MILLISECOND + if real.is_some() { 4 * TIMELINE_POLL } else { 0 };

@@ -108,6 +108,7 @@ impl Population {
             self.last_exit = now();
             let exits = rig.ledger.drain.late_exits.entry(rig.world.slot(member));
             exits.or_default().push(self.last_exit);
+            rig.ledger.drain.last_exits.insert(rig.world[member].node, self.last_exit);
         }
         // Real sources stop by their own clocks, so their exits may be heard before the drain begins.
         let load_has_stopped = rig.timeline.is_some_and(|it| now() >= it.end);

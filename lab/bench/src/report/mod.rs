@@ -7,7 +7,9 @@ mod groups;
 mod html;
 mod machines;
 mod overload;
+mod phases;
 pub mod plot;
+pub(crate) mod slowest;
 mod spread;
 mod surge;
 mod text;
@@ -27,6 +29,7 @@ pub use faults::{Faults, GivenUp, KillsInMoves, Sides};
 pub use groups::{GroupFigures, Half, Halves, Writes};
 pub use machines::{Machine, Machines, SilentMachine};
 pub use overload::Overload;
+pub use phases::{Phase, Phases};
 use spread::Samples;
 pub use spread::Spread;
 pub use surge::Surge;
@@ -66,6 +69,7 @@ pub struct Report {
     /// From when the load stopped until the run ended, and from then until this report was made.
     pub draining_s: f64,
     pub reporting_s: f64,
+    pub phases: Phases,
     /// The groups whose waits are in no total, since they are bulk, slow or stalling.
     pub left_out: Vec<String>,
     pub writes: Writes,
@@ -213,6 +217,7 @@ impl Report {
             streams_open: ledger.streams_open,
             opening_s: seconds(ledger.opening),
             draining_s: seconds(ledger.drain.took),
+            phases: phases::of(run),
             left_out: left_out.map(|group| group.name.clone()).collect(),
             writes,
             moves: moves(run),

@@ -65,9 +65,9 @@ impl Samples {
 }
 
 /// The least value that at least `per_mille` thousandths of `sorted` do not exceed.
-pub fn percentile(sorted: &[u32], per_mille: usize) -> u32 {
+pub fn percentile<T: Copy + Default>(sorted: &[T], per_mille: usize) -> T {
     let rank = (sorted.len() * per_mille).div_ceil(1_000);
-    sorted.get(rank.saturating_sub(1)).copied().unwrap_or(0)
+    sorted.get(rank.saturating_sub(1)).copied().unwrap_or_default()
 }
 
 impl Spread {

@@ -85,3 +85,35 @@ fn clients_queue_when_the_harness_is_out_of_descriptors() {
     assert_eq!(report["connections"]["failed"], 0);
     assert!(report["connections"]["served"].as_u64() > Some(500));
 }
+
+#[test]
+fn the_slowest_writes_are_listed_with_their_nodes_and_the_phases_follow_each_other() {
+    let workload = r#"
+        nodes = 3
+        warmup_s = 0
+        duration_s = 2
+        group = [{ name = "a, b", kind = "pipeline", count = 8, on = [1, 2], rate = 200 }]
+    "#;
+    let sandbox = Sandbox::new();
+    let report = sandbox.bench(workload, "--slowest slowest.csv");
+    let listed = fs::read_to_string(sandbox.path().join("slowest.csv")).unwrap();
+    let wait_us = |row: &str| {
+        let fields = row.strip_prefix("\"a, b\",").unwrap().split(',');
+        let fields = Vec::from_iter(fields.map(|it| it.parse::<u64>().unwrap()));
+        let [_, writer, reader, due, called, read, _] = fields[..] else { panic!("{row}") };
+        assert!([writer, reader].iter().all(|node| (1..=2).contains(node)), "{row}");
+        assert!(due <= read && called <= read, "{row}");
+        (read - due).div_ceil(1_000)
+    };
+    let waits = Vec::from_iter(listed.lines().skip(1).map(wait_us));
+    let writes = &report["writes"];
+    assert!(waits.contains(&writes["wait"]["p99"].as_u64().unwrap()), "{listed}{writes}");
+    assert_eq!(waits.iter().max().copied(), writes["wait"]["max"].as_u64());
+
+    let times = ["opening", "measured", "draining"].map(|phase| {
+        ["from_s", "half_s", "nine_tenths_s", "last_s"]
+            .map(|key| report["phases"][phase][key].as_f64().unwrap())
+    });
+    assert!(times.is_sorted_by_key(|it| it[0]), "{times:?}");
+    assert!(times.iter().all(|it| it[1] > 0.0 && it[1..].is_sorted()), "{times:?}");
+}

@@ -4,10 +4,10 @@ use rayon::prelude::*;
 
 use super::delivery::Delivery;
 use super::touches::Touches;
-use crate::id::Nanos;
+use crate::id::{Nanos, Node};
 use crate::model::{Ask, Attempt, Model, Process};
 use crate::report::{CrashInMove, MoveFact, WriteFact};
-use crate::span::{MILLISECOND, NEVER, Span, span};
+use crate::span::{MILLISECOND, NEVER, Span, Spans, span};
 
 /// A write still meets a move for this long after it.
 const AFTERMATH: Nanos = 100 * MILLISECOND;
@@ -22,12 +22,17 @@ pub fn of_writes<'a>(delivery: &'a Delivery) -> impl Iterator<Item = WriteFact> 
         let readers =
             fate.read.as_ref().map_or(&stream.readers[..], |(_, hold)| std::slice::from_ref(hold));
         let mut ends = model.holds_of(readers).map(|reader| model.owner(reader)).chain([writer]);
+        let origin = node_at(writer, write.during.from);
+        let reader = fate.read.map(|(at, hold)| (model.owner(&model.holds[hold]), at));
         WriteFact {
             record: write.record,
             label: writer.label,
             tag: write.tag,
             due: write.due,
             first_due: write.due,
+            called: write.during.from,
+            nodes: [origin, reader.map_or(origin, |(reader, at)| node_at(reader, at))],
+            frozen: reader.map_or(0, |(reader, _)| frozen_in(model, [writer, reader], wait)),
             saved: write.is_saved().then_some(write.during.to),
             failed: write.failure().is_some(),
             read: fate.read.map(|(at, _)| at),
@@ -39,6 +44,16 @@ pub fn of_writes<'a>(delivery: &'a Delivery) -> impl Iterator<Item = WriteFact> 
             touch: touches.during(if write.is_saved() { wait } else { span(write.due, NEVER) }),
         }
     })
+}
+
+fn node_at(process: &Process, at: Nanos) -> Node {
+    process.stays_in(Span::at(at)).last().map_or(process.node(), |stay| stay.nodes[0])
+}
+
+fn frozen_in(model: &Model, ends: [&Process; 2], wait: Span) -> Nanos {
+    let asks = ends.into_iter().flat_map(|end| model.processes.asks_in(end, wait));
+    let stops = asks.filter_map(|ask| Some(model.processes.attempts[ask.attempt?].stopped()));
+    stops.map(|stop| stop.within(wait)).collect::<Spans>().total()
 }
 
 /// For each write. Of several that one read ends, the first has the standstill.
