@@ -1,0 +1,61 @@
+# Where the time goes at the peak, on one machine
+
+**Problem.** Writes that meet a move waited [6 to 7 ms](the-peak-fits.md) at the 99th percentile, for a target of 5. That the rest was the wait for a core was only a guess.
+
+```sh
+RUSTFLAGS=-Cforce-frame-pointers=yes CARGO_PROFILE_RELEASE_LTO=thin CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 scripts/build-release
+DRIFTLINE=target/profiled/driftline-lab scripts/profile-bench workloads/tessel-peak.toml --seed N --trace 10
+```
+
+Every figure is from a virtual machine of 32 AMD EPYC cores that ran nothing else. **Their hosts were busy, and differ.**
+The *floor* is a separate program with a process for each of 2,000 nodes, which sends the peak's 100,000 writes a second, sealed, with a receipt each and the same heartbeats. It has no streams, moves, copies or congestion control.
+
+## The first table
+
+The whole peak before the change below, seed 9103, one run, which broke no promise. The host withheld 0.8 cores, and **the peak did not fit**. The floor's p99 there was 10 and 14 ms, where a quiet host gives 0.4 to 0.6.
+
+| | start | opening | load | drain |
+| --- | --: | --: | --: | --: |
+| Half, 90% and the last of the nodes had finished, s | 2.0, 3.9, 4.3 | 36.9, 37.1, 37.2 | 120.0, 120.0, 122.6 | 3.0, 3.3, 3.4 |
+| The limit | not counted | 14 s | 120 s on 15 to 19 cores | not counted |
+| Cores busy up to the 90%, of 32 | 14.1 | 31.7 | 28.8 | 24.8 |
+| Computing, without cryptography | 7.2 | 10.6 | 12.9 | 12.4 |
+| Cryptography | 0.9 | 12.2 | 2.1 | 1.1 |
+| Sending and receiving, in the kernel | 1.0 | 5.7 | 8.4 | 8.7 |
+| Waking and switching | 1.1 | 1.9 | 4.4 | 1.8 |
+| The rest of the kernel | 3.0 | 1.3 | 0.9 | 0.7 |
+| On the disk; waiting for it | 0.9; 0.0 | under 0.2; 0.0 | 0.1; 0.0 | under 0.1; 0.0 |
+| Idle cores | 19.6 | 0.1 | 2.7 | 7.8 |
+| Loops of 2,000 that ran; that waited for a core | 7; 9 | 25; 1,712 | 25; 427 | 9; 429 |
+
+The cores are samples by `perf`. The last two rows are the kernel's own counts, read once a second, so they are rough for the short phases. A loop that neither ran nor waited for a core slept until a packet or a timer.
+The load's limit is the floor's cores on that machine, without and with 1,500 first contacts a second. The opening's is its cryptography spread over 32 cores: the least for these first contacts with this handshake.
+
+| ms | median | 99th percentile |
+| --- | --: | --: |
+| The floor | 0.16 and 0.24 | 14 and 10 |
+| All writes | 1.4 | 280 |
+| Writes that meet a move | 4.0 | 8,458 |
+| A loop's wait for a core | 1.4 | 24 |
+
+**Why the last were last.** The opening has no tail: all nodes queue for the same cores, and finish together.
+The slowest 1% of all writes spent **96% of their wait with one of their two nodes waiting for a core**, 1% with one running, and 3% with both asleep. That is from 2,777 of them, in 12 traces of 0.3 s. An end was frozen for 1%.
+In waits of over 2 ms, the core ran other loops' short turns for 90% of the time, turns of over 1 ms for 4%, and heartbeats for 2%. Meanwhile 1.9 cores were idle, which the scheduler did not fill.
+The front door had 42% of those writes, and `build` 39%.
+
+Of the slowest that met a move, 99% were in `build`, 36% of their ends were on one node, and 97% of their wait came before the call. So they were one busy pipeline's backlog, in seconds 80 to 92. Its stages wait for each write, and a write in a backlog meets many moves.
+
+So the machine was busy, and each node needs less to do. No disk, freeze or handshake in the write's own way shows.
+
+## Releases fell on a few nodes
+
+Against seconds 60 to 76, the last 16 took about 0.6 cores more in the core, and 0.55 in heartbeat threads. Reading the code for that found two faults.
+
+- Each node released its idle peers **in the order of their identifiers**, which is the same order on every node. So the cluster's 2,000 releases a second all fell on the same few nodes, each with a reset and some probes. Now a node begins with the identifiers nearest its own by exclusive or, which also gives a link about the same rank at both ends.
+- To release one link, a node **walked all its streams, every second**. Now it releases eight after one walk, in its share of the seconds. The rate and the links' life are the same.
+
+## What failed
+
+- **Two machines gave no figure.** On one, the host withheld 12.8 cores and the floor itself waited 623 ms. On the other the peak ended before its load began, while its cores waited 902 s for the host's, and its error was not kept. Later runs began with the floor, and left a machine from which over 1.5 cores were withheld.
+- **Other slices for the loop,** of 0.1, 1 and 3 ms, and `SCHED_BATCH`, were set from outside for 5 s each in one run. The withheld cores varied from 0.4 to 4.4 meanwhile, and the waits followed those. It resolved nothing.
+- **`SCHED_RR`,** for loops and heartbeat threads, was to show what one queue for all cores gives. The heartbeat threads took all the time, and the loops ran for none of those 5 s. The cluster did not recover in the remaining 40 s, in which more settings were tried: heartbeat threads kept 7 to 22 cores, and watchdogs ended nodes.
