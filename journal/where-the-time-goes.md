@@ -54,6 +54,15 @@ Against seconds 60 to 76, the last 16 took about 0.6 cores more in the core, and
 - Each node released its idle peers **in the order of their identifiers**, which is the same order on every node. So the cluster's 2,000 releases a second all fell on the same few nodes, each with a reset and some probes. Now a node begins with the identifiers nearest its own by exclusive or, which also gives a link about the same rank at both ends.
 - To release one link, a node **walked all its streams, every second**. Now it releases eight after one walk, in its share of the seconds. The rate and the links' life are the same.
 
+The two were measured together, on `tessel-half.toml` for 130 s, without LTO or a profile. It is one run each, in turn, on one seed. The host withheld more from the first, so the last rows overstate the gain.
+
+| | before | after |
+| --- | --: | --: |
+| Cores more in the last 16 s than in seconds 60 to 76; of those, in heartbeat threads | 2.3; 0.83 | 1.5; 0.42 |
+| The worst second's p99 of all writes, from second 100 on, ms | 7.5 | 2.1 |
+| Writes that meet a move, p99 and p99.9, ms | 2.65, 10.9 | 2.08, 5.4 |
+| Cores that the host withheld | 0.8 | 0.1 |
+
 ## What failed
 
 - **Two machines gave no figure.** On one, the host withheld 12.8 cores and the floor itself waited 623 ms. On the other the peak ended before its load began, while its cores waited 902 s for the host's, and its error was not kept. Later runs began with the floor, and left a machine from which over 1.5 cores were withheld.
