@@ -88,6 +88,9 @@ pub enum Order {
     Close { peer: NodeId, event: Option<PeerEvent> },
     /// Give the core the event, which is neither of those.
     Report { peer: NodeId, event: PeerEvent },
+    /// No node has had an answer from the peer since it went `absent`. Each repeat of a packet or a hello to it
+    /// waits for as long as that has lasted, until this is taken back with `None`, or the link or the dial ends.
+    Spare { peer: NodeId, absent: Option<crate::Time> },
     /// Connect by this route, once, make a test and hang up. If it passes, call `on_test_passed`.
     /// It races any earlier tests, and is dropped when the dials are.
     Test { peer: NodeId, route: Route },

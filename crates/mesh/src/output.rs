@@ -45,6 +45,7 @@ impl Output {
             Order::Dial { peer, .. }
             | Order::Close { peer, .. }
             | Order::Report { peer, .. }
+            | Order::Spare { peer, .. }
             | Order::Test { peer, .. }
             | Order::Carry { peer, .. } => peer != node,
         });

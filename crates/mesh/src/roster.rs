@@ -80,6 +80,11 @@ impl Roster {
         self.places.get(&node).map(|&place| place as usize)
     }
 
+    /// Whether peers that do not answer are to be spared.
+    pub(crate) fn is_large(&self) -> bool {
+        self.listing().nodes.len() > crate::limits::FEW_MEMBERS
+    }
+
     /// Whether the node is draining, and others can serve in its place.
     pub(crate) fn is_draining(&self, node: NodeId) -> bool {
         self.draining.contains(&node)

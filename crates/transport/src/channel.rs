@@ -135,6 +135,10 @@ impl Channel {
         self.backlog = Some(backlog);
     }
 
+    pub fn retry(&mut self) -> Option<&mut Retry> {
+        self.retry.as_mut()
+    }
+
     pub fn unacknowledged_bytes(&self) -> usize {
         self.outgoing.unacknowledged_bytes()
     }
@@ -143,8 +147,8 @@ impl Channel {
     pub fn places(&self) -> (Class, u32) {
         match self.retry {
             None => (self.class, 0),
-            Some(retry) if retry.timeouts() == 0 => (self.class, self.outgoing.flight().packets),
             Some(retry) if retry.is_silent() => (Class::Silent, 0),
+            Some(retry) if retry.timeouts() == 0 => (self.class, self.outgoing.flight().packets),
             Some(retry) => (self.class, retry.due().is_some().into()),
         }
     }

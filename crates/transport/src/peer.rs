@@ -45,6 +45,14 @@ impl Peer {
         }
     }
 
+    pub fn retry(&mut self) -> Option<&mut Retry> {
+        match self {
+            Self::Open(channel) => channel.retry(),
+            Self::Dialling(dial) => dial.retry.as_mut(),
+            Self::Leaving => None,
+        }
+    }
+
     /// Whether it waits for the budget, and how urgently.
     pub fn wish(&self, now: Time) -> Option<Urgency> {
         match self {

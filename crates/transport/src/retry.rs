@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftline_mesh::{STALL, Time};
 
-use crate::limits::BACKOFF_MAX;
+use crate::limits::{BACKOFF_MAX, LONG_AGO};
 
 /// This many timeouts come without a longer wait, or a few losses in a row would make a stall.
 const QUICK_TIMEOUTS: u32 = 2;
@@ -16,6 +16,8 @@ pub(crate) struct Retry {
     since: Time,
     stalls_at: Time,
     due: Time,
+    /// Nor is it due before this, if the peer has been absent during this wait.
+    spared_until: Option<Time>,
     /// The answer was not there by `due`, and the question has not yet been sent again.
     is_overdue: bool,
     /// How many answers in a row have been overdue.
@@ -31,6 +33,7 @@ impl Retry {
             since: now,
             stalls_at,
             due: now + timeout,
+            spared_until: None,
             is_overdue: false,
             timeouts: 0,
             is_answered: false,
@@ -53,6 +56,12 @@ impl Retry {
         Self { due: self.due.min(now + timeout), ..self }
     }
 
+    /// The next repeat waits for as long as the peer has been `absent`, or for nothing if it is no longer.
+    pub fn spare(&mut self, now: Time, absent: Option<Time>) {
+        self.spared_until =
+            absent.map(|since| now + now.since(since)).or(self.spared_until.map(|_| now));
+    }
+
     pub fn since(&self) -> Time {
         self.since
     }
@@ -63,7 +72,7 @@ impl Retry {
 
     /// When the answer becomes overdue, unless it is already.
     pub fn due(&self) -> Option<Time> {
-        (!self.is_overdue).then_some(self.due)
+        (!self.is_overdue).then_some(self.due.max(self.spared_until.unwrap_or(LONG_AGO)))
     }
 
     pub fn timeouts(&self) -> u32 {
@@ -72,13 +81,13 @@ impl Retry {
 
     /// Whether a repeat has gone unanswered too, so that the peer may be dead.
     pub fn is_silent(&self) -> bool {
-        self.timeouts > 1
+        self.timeouts > 1 || self.spared_until.is_some()
     }
 
     /// Whether what is missing was probably lost to a cut, or to a filter that lets only probes by.
     /// Neither says anything of queues.
     pub fn was_cut(&self) -> bool {
-        self.timeouts > 4 || self.is_answered
+        self.timeouts > 4 || self.is_answered || self.spared_until.is_some()
     }
 
     /// Returns whether the answer has just become overdue.

@@ -40,6 +40,8 @@ pub struct Transport<T = ()> {
 pub struct Slot<T> {
     state: Peer,
     booking: Booking,
+    /// Since when the mesh has missed the peer.
+    absent: Option<Time>,
     /// Set while the channel is open.
     pub attached: Option<T>,
 }
@@ -143,6 +145,14 @@ impl<T> Transport<T> {
     /// Closes, and asks for one goodbye to be sent, unless the peer is dialled or opened before that.
     pub fn say_goodbye(&mut self, now: Time, peer: NodeId) {
         self.replace(now, peer, Peer::Leaving, None);
+    }
+
+    /// Carries out the mesh's `Order::Spare`.
+    pub fn spare(&mut self, now: Time, peer: NodeId, absent: Option<Time>) {
+        let Some(slot) = self.slot(peer) else { return };
+        slot.absent = absent;
+        slot.state.retry().into_iter().for_each(|retry| retry.spare(now, absent));
+        self.settle(now, peer);
     }
 
     /// The driver has this much for the peer in all. It is ignored unless the channel is open.
@@ -280,8 +290,9 @@ impl<T> Transport<T> {
         source: &mut impl Source,
         into: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        let Slot { state, booking: Booking { class, turn, .. }, .. } =
+        let Slot { state, booking: Booking { class, turn, .. }, absent, .. } =
             &mut **self.peers.get_mut(&peer)?;
+        let absent = *absent;
         let (class, turn) =
             (*class, turn.as_mut().expect("only a peer that waits is given a turn"));
         let transmit = match state {
@@ -304,6 +315,11 @@ impl<T> Transport<T> {
                 Transmit::Goodbye(peer)
             }
         };
+        if absent.is_some()
+            && let Some(retry) = self.slot(peer).and_then(|it| it.state.retry())
+        {
+            retry.spare(now, absent);
+        }
         self.shared.budget.on_sent(now, class, peer, self.lines[class as usize].longest_wait(now));
         Some(transmit)
     }
@@ -354,7 +370,8 @@ impl<T> Transport<T> {
 
     fn replace(&mut self, now: Time, peer: NodeId, state: Peer, attached: Option<T>) {
         self.close(peer);
-        self.peers.insert(peer, Box::new(Slot { state, booking: Booking::NONE, attached }));
+        self.peers
+            .insert(peer, Box::new(Slot { state, booking: Booking::NONE, absent: None, attached }));
         self.settle(now, peer);
     }
 

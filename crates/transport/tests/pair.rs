@@ -188,6 +188,22 @@ fn a_cut_is_a_stall_that_costs_few_packets_and_ends_when_it_heals() {
 }
 
 #[test]
+fn a_peer_that_is_spared_gets_repeats_at_doubling_gaps_and_one_as_soon_as_it_is_back() {
+    let (mut pair, mut sent) = (Pair::new(), 0);
+    pair.sides[0].write(pair.now, 100);
+    pair.run(2_000, |_, _| Vec::new());
+    pair.sides[0].transport.spare(pair.now, PEER, Some(Time(0)));
+    pair.run(38_000, |_, _| {
+        sent += 1;
+        Vec::new()
+    });
+    assert_eq!(sent, 4, "they are due at 4, 8, 16 and 32 s");
+    pair.sides[0].transport.spare(pair.now, PEER, None);
+    pair.run(10, clean);
+    assert!(pair.is_delivered());
+}
+
+#[test]
 fn a_channel_that_replaces_a_stuck_link_reports_its_first_progress_or_its_stall() {
     let stalled = Event::Stalled { peer: PEER, since: Time(0) };
     for (fate, event) in [(vec![1], Event::Flowing(PEER)), (vec![], stalled)] {

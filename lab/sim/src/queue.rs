@@ -18,29 +18,38 @@ pub(crate) struct Queue {
     /// When each of its packets leaves, in nanoseconds.
     departures: VecDeque<u64>,
     passed: u64,
+    /// Until then, each packet takes so many times as long.
+    slowed: (Micros, u64),
 }
 
-/// The queues that packets must pass: none, one for all, or one for all that leaves each zone.
+/// The queues that packets must pass: none, one for all, one for all that leaves each zone, or one for all that enters the first.
 #[derive(Default)]
 pub(crate) struct Uplinks {
     capacity: Option<Capacity>,
     queues: Vec<Queue>,
     /// By machine. It is empty if all share one queue.
     zones: Vec<u32>,
+    is_inward: bool,
 }
 
 impl Uplinks {
     pub fn new(capacity: Capacity, zones: Vec<u32>) -> Self {
         let queues = vec![Queue::default(); zones.iter().max().map_or(1, |&it| it as usize + 1)];
-        Self { capacity: Some(capacity), queues, zones }
+        Self { capacity: Some(capacity), queues, zones, is_inward: false }
+    }
+
+    /// It is `slowed` until that time, by that factor.
+    pub fn inward(capacity: Capacity, zones: Vec<u32>, slowed: (Micros, u64)) -> Self {
+        let queues = vec![Queue { slowed, ..Queue::default() }];
+        Self { capacity: Some(capacity), queues, zones, is_inward: true }
     }
 
     /// The queue between two machines, if there is one.
     pub fn between(&mut self, from: usize, to: usize) -> Option<(Capacity, &mut Queue)> {
-        let zone = self.zones.get(from);
-        let is_inside = zone.is_some() && zone == self.zones.get(to);
+        let zone = self.zones.get(if self.is_inward { to } else { from });
+        let is_inside = zone.is_some() && self.zones.get(from) == self.zones.get(to);
         let capacity = self.capacity.filter(|_| !is_inside)?;
-        Some((capacity, &mut self.queues[zone.map_or(0, |&it| it as usize)]))
+        Some((capacity, self.queues.get_mut(zone.map_or(0, |&it| it as usize))?))
     }
 
     /// Of the longest queue.
@@ -68,7 +77,8 @@ impl Queue {
         }
         let by_size = bytes as u64 * NANOS_PER_SECOND / capacity.bytes_per_second;
         let takes = by_size.max(NANOS_PER_SECOND / capacity.packets_per_second);
-        let leaves = self.departures.back().map_or(now * 1_000, |&last| last) + takes;
+        let turn = self.departures.back().map_or(now * 1_000, |&last| last);
+        let leaves = turn + takes * if turn < self.slowed.0 * 1_000 { self.slowed.1 } else { 1 };
         self.departures.push_back(leaves);
         self.passed += 1;
         Some(leaves / 1_000 - now)

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use driftline_sim::{
     MS, Trace, run_mesh_scale_in, run_mesh_seed, run_narrow_network, run_slow_readers,
-    run_zone_loss,
+    run_slow_zone, run_zone_loss,
 };
 use rayon::prelude::*;
 
@@ -82,5 +82,9 @@ pub fn overload() -> Result<()> {
     print_line(&format!("480 loaded nodes that lose a zone of eight: {report:?}"));
     ensure!(report.false_losses == 0, "a living node was given up");
     ensure!(report.last_true_loss <= 5_000 * MS, "a dead node was given up late");
+    let report = run_slow_zone(1, 320, 4, 60)?;
+    print_line(&format!("320 nodes, of which a zone takes few packets for 10 s: {report:?}"));
+    ensure!(report.losses == 0, "a living node was given up");
+    ensure!(report.waiting == 0, "the zone was held down");
     Ok(())
 }

@@ -117,7 +117,7 @@ impl Heartbeat {
         if mesh.next_deadline() <= now {
             mesh.on_time(now);
         }
-        self.carriers.set_late(mesh.may_be_late(now));
+        self.carriers.follow(now, mesh);
         self.to_send.fill(now, mesh);
         self.shared.publish(mesh);
         let (has_orders, deadline) = (mesh.has_orders(), mesh.next_deadline());

@@ -16,7 +16,8 @@ use fastrand::Rng;
 
 use self::contract::{Contract, Note};
 pub use self::overload::{
-    SlowReaders, ZoneLoss, run_narrow_network, run_slow_readers, run_zone_loss,
+    SlowReaders, SlowZone, ZoneLoss, run_narrow_network, run_slow_readers, run_slow_zone,
+    run_zone_loss,
 };
 pub use self::random::run_mesh_seed;
 pub use self::scale::{ScaleReport, run_mesh_scale, run_mesh_scale_in};

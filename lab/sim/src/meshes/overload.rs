@@ -4,7 +4,7 @@ use driftline_mesh::PeerEvent;
 
 use super::Meshes;
 use crate::failure::Checked;
-use crate::queue::Capacity;
+use crate::queue::{Capacity, Uplinks};
 use crate::time::{MS, Micros, SECOND};
 use crate::world::{Fault, Impairment, Machine, Setup, Trace};
 
@@ -29,6 +29,19 @@ pub struct ZoneLoss {
     /// The longest that a packet stood in a zone's queue, and how long one would have at the end.
     pub deepest_queue: Micros,
     pub final_queue: Micros,
+}
+
+/// What became of a zone that could take few packets for a while.
+#[derive(Clone, Copy, Debug)]
+pub struct SlowZone {
+    pub losses: usize,
+    /// How many packets were sent into it in a calm second, and in the worst.
+    pub calm: u64,
+    pub peak: u64,
+    /// For how many seconds its queue was longer than 100 ms.
+    pub queued_seconds: usize,
+    /// How many pairs of nodes still had frames waiting at the end, when none had been written for 5 s.
+    pub waiting: usize,
 }
 
 /// For a minute 200 of 500 nodes write to each of 13 others, whose packets are delayed and lost.
@@ -145,6 +158,41 @@ pub fn run_zone_loss(seed: u64, zones: u32, machines: usize, peers: usize) -> Ch
         deepest_queue,
         final_queue: m.queue_delay(),
     })
+}
+
+/// One zone of sixteen stands for a machine with many nodes, and one queue of a minute for all packets to it. That
+/// can take twice the calm load, but for 10 s it is so many `times` slower. Every other node writes to each node there in
+/// turn, whatever has become of the last write, and each of those writes as much.
+pub fn run_slow_zone(seed: u64, machines: usize, times: u64, seconds: u64) -> Checked<SlowZone> {
+    const ZONES: usize = 16;
+    const STEPS: usize = 10;
+    let mut m = in_zones(machines, ZONES as u32, seed, true);
+    let (inside, outside): (Vec<_>, Vec<_>) = m.machines().partition(|it| it % ZONES == 0);
+    let pairs = || outside.iter().flat_map(|&a| inside.iter().flat_map(move |&b| [(a, b), (b, a)]));
+    let mut rng = m.env.rng.fork();
+    let mut second = |m: &mut Meshes| {
+        let before = m.env.uplinks.busiest();
+        for _ in 0..STEPS {
+            // Each end of a pair writes once in 8 s.
+            pairs()
+                .filter(|_| rng.usize(..8 * STEPS) == 0)
+                .try_for_each(|(a, b)| m.send(a, b, 1_000))?;
+            m.run(SECOND / STEPS as Micros)?;
+        }
+        Checked::Ok((m.env.uplinks.busiest() - before, m.queue_delay()))
+    };
+    m.run(3 * SECOND)?;
+    pairs().try_for_each(|(from, to)| m.send(from, to, 8))?;
+    m.env.uplinks = Uplinks::inward(capacity(u32::MAX.into(), SECOND), m.zones.clone(), (0, 1));
+    (0..4).try_for_each(|_| second(&mut m).map(drop))?;
+    let ((calm, _), slowed) = (second(&mut m)?, (m.now() + 10 * SECOND, times));
+    m.env.uplinks = Uplinks::inward(capacity(2 * calm, 60 * SECOND), m.zones.clone(), slowed);
+    let seconds = (0..seconds).map(|_| second(&mut m)).collect::<Checked<Vec<_>>>()?;
+    m.run(5 * SECOND)?;
+    let waiting = pairs().filter(|it| m.waited(it.0, it.1).is_some()).count();
+    let peak = seconds.iter().map(|it| it.0).max().unwrap_or(0);
+    let queued_seconds = seconds.iter().filter(|it| it.1 > 100 * MS).count();
+    Ok(SlowZone { losses: losses(&m).count(), calm, peak, queued_seconds, waiting })
 }
 
 fn in_zones(machines: usize, zones: u32, seed: u64, random_ids: bool) -> Meshes {

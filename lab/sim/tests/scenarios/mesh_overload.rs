@@ -1,11 +1,14 @@
 //! The mesh without a core, where suspicion could feed the overload that caused it.
 
+use std::time::Duration;
+
 use driftline_mesh::PeerEvent::Lost;
 use driftline_sim::{
     Fault, Frames, Impairment, MS, Machine, Meshes, Micros, SECOND, Scenario, Traffic,
+    run_slow_zone,
 };
 
-use crate::mesh::{cluster, confine, has_lost, link, others, run, witnesses};
+use crate::mesh::{cluster, confine, has_lost, link, others, patient_cluster, run, witnesses};
 use crate::support::{Script, frames};
 
 /// One node, which is no witness, and all the others watch each other.
@@ -53,6 +56,33 @@ fn a_node_that_all_its_peers_probe_is_not_kept_silent_by_them() {
     m.heal(cut);
     run(&mut m, 20 * SECOND);
     assert_no_loss(&m);
+}
+
+#[test]
+fn a_machine_that_is_slow_for_ten_seconds_is_not_held_down_by_its_peers() {
+    let report = run_slow_zone(1, 160, 4, 60).unwrap();
+    assert_eq!((report.losses, report.waiting), (0, 0), "{report:?}");
+    assert!(report.queued_seconds < 60, "{report:?}");
+}
+
+#[test]
+fn a_peer_that_answers_nobody_is_asked_ever_less_and_is_served_as_soon_as_it_is_back() {
+    for phase in 0..8 {
+        let mut m = patient_cluster(80, Duration::from_secs(60));
+        let (writer, absent) = (others(&m)[0], others(&m)[1]);
+        link(&mut m, writer, absent);
+        let cut = m.strike(confine(&m, absent, &[], Traffic::All));
+        m.send(writer, absent, 8).unwrap();
+        run(&mut m, 20 * SECOND);
+        let before = m.packets_sent(writer).probing;
+        run(&mut m, 20 * SECOND + phase * 1_900 * MS);
+        let sent = m.packets_sent(writer).probing - before;
+        assert!(sent <= 4, "it sent {sent} in phase {phase}");
+        m.heal(cut);
+        run(&mut m, 1_500 * MS);
+        assert_eq!(m.waited(writer, absent), None, "phase {phase}");
+        assert_no_loss(&m);
+    }
 }
 
 /// Dozens of nodes may share the machine that is cut off, and must all have time for their verdicts.

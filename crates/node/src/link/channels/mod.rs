@@ -231,6 +231,10 @@ impl Channels {
         self.transport.offer(self.now(), to_mesh(peer), backlog);
     }
 
+    pub fn spare(&mut self, peer: NodeId, absent: Option<Time>) {
+        self.transport.spare(self.now(), to_mesh(peer), absent);
+    }
+
     /// Takes packets that were sent in some other way out of the budget.
     pub fn debit(&mut self, packets: u32) {
         self.transport.debit(self.now(), packets);

@@ -61,6 +61,10 @@ impl<F: Payload> Network<F> {
                 return event.map(|event| (host_of(env, peer), event));
             }
             Order::Report { peer, event } => return Some((host_of(env, peer), event)),
+            Order::Spare { peer, absent } => {
+                let peer = host_of(env, peer);
+                self.tell_transport(env, host, peer, |it, now, peer| it.spare(now, peer, absent));
+            }
             Order::Carry { peer, datagram } => {
                 let open = self.links.get(&(host, host_of(env, peer)))?.open?;
                 self.push(env, open, host, Item::Carried(datagram));
