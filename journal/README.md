@@ -103,6 +103,8 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 
 ## Unmodified programs
 
+- [Later stages that must not publish a part](kill-on-loss.md)
+- [Copies of a stage, which were not built](copies-of-a-stage.md)
 - [Running and moving unmodified programs](unmodified-programs.md)
 - [Making a FUSE file pass for a pipe](descriptors-as-pipes.md)
 - [The preloaded library in Rust](the-preloaded-library-in-rust.md)
@@ -121,6 +123,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [What a twin is given besides memory](a-twins-kernel-state.md)
 - [Twins, jobs and services on separate machines](twins-on-separate-machines.md)
 - [Moving real jobs: any user, any size, and no silent harm](moving-real-jobs.md)
+- [Datagrams, and connections within a stage](datagrams-and-loops.md)
 
 ## Jobs, services and doors
 
@@ -129,6 +132,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Services' lasting facts are in the arbiter's register](services-in-the-register.md)
 - [An attached service's stderr is a stream](attached-stderr-is-a-stream.md)
 - [Doors](doors.md)
+- [Updating a service behind open doors](updating-services.md)
 - [A worker borrows its connections](lending-connections.md)
 - [Restarting a daemon without resetting its TCP connections](restarting-doors.md)
 - [Upgrades without a stop](upgrades.md)
@@ -146,6 +150,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 
 - [The configuration file, and a guide that is run](deployment.md)
 - [Seeing a whole cluster from one machine](seeing.md)
+- [Commands on thousands of nodes](commands-at-scale.md)
 - [The interface for a balancer](balancer-interface.md)
 - [Placing and balancing by demand](balancing-by-demand.md)
 - [A plug for schedulers, and drains that end](allocations.md)
