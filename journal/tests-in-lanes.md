@@ -144,3 +144,8 @@ It is a suite of 31 tests, each of which is ended after 100 s by a bound of its 
 
 **A mistake.** A second such run, with 22 tests at once beside the tests of the arbiter and other work, took the machine's load over 300 and stalled everything on it. Tests of a few seconds took six minutes.
 It was ended after 300 tests. `files::a_file_on_stdin_seeks_and_keeps_its_offset_through_moves` had failed after 446 s, and its message was lost with the run.
+## The audit failed once more, and the reason was lost
+
+That was on a machine about half as fast, with the lane alone. **Its cause was not found.** The same three plots then passed 25 times of 25, on 3 to 32 cores and mostly beside other load.
+One way to fail by chance did show in another run, on cores that were ten times too slow: a fault ended a stream before it had had the three reads that a plant spoils, and the plant raised an exception.
+Such a plant is now put off to the next round, and fails the audit if no round catches it. The other suspect is an error that came late, since the default `give-up` leaves 0.6 s for a stall of the host.

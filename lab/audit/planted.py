@@ -10,20 +10,29 @@ from .model import DEADLINE, Round
 
 #: Each plant has the whole round checked again, so several are tried at once.
 _JUDGES = 6
+#: On a slow machine a fault can end a stream before it has had the calls that a plant spoils. Another round must then catch it.
+_TOO_FEW_CALLS = "too few calls"
 
 
 class Tally:
     def __init__(self):
-        self.caught, self.missed = set(), []
+        self.caught, self._passed, self._put_off = set(), [], set()
+
+    @property
+    def missed(self):
+        """Those that a rule has let pass, and those that no round had enough calls for."""
+        return self._passed + sorted(self._put_off - self.caught)
 
     def try_on(self, events, findings):
         names = [name for name in _PLANTS if name not in self.caught]
         with multiprocessing.get_context("fork").Pool(_JUDGES, _settle, (_Site(events), findings)) as judges:
             for name, caught in zip(names, judges.map(_is_caught, names, chunksize=1)):
-                if caught:
+                if caught == _TOO_FEW_CALLS:
+                    self._put_off.add(name)
+                elif caught:
                     self.caught.add(name)
                 elif caught is not None:
-                    self.missed.append(name)
+                    self._passed.append(name)
 
     def __str__(self):
         untried = [name for name in _PLANTS if name not in self.caught and name not in self.missed]
@@ -41,7 +50,11 @@ def _settle(site, findings):
 def _is_caught(name):
     """`None` if the round has no place for it."""
     rule, plant = _PLANTS[name]
-    if not (spoilt := plant(_site)):
+    try:
+        spoilt = plant(_site)
+    except (IndexError, StopIteration, ValueError):
+        return _TOO_FEW_CALLS
+    if not spoilt:
         return None
     found = rules.check(Round(sorted(spoilt, key=lambda event: event["t"])))
     return any(it.rule == rule and not it.limit and not it.known and it not in _findings for it in found)
