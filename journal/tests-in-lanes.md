@@ -144,8 +144,24 @@ It is a suite of 31 tests, each of which is ended after 100 s by a bound of its 
 
 **A mistake.** A second such run, with 22 tests at once beside the tests of the arbiter and other work, took the machine's load over 300 and stalled everything on it. Tests of a few seconds took six minutes.
 It was ended after 300 tests. `files::a_file_on_stdin_seeks_and_keeps_its_offset_through_moves` had failed after 446 s, and its message was lost with the run.
+
 ## The audit failed once more, and the reason was lost
 
-That was on a machine about half as fast, with the lane alone. **Its cause was not found.** The same three plots then passed 25 times of 25, on 3 to 32 cores and mostly beside other load.
-One way to fail by chance did show in another run, on cores that were ten times too slow: a fault ended a stream before it had had the three reads that a plant spoils, and the plant raised an exception.
-Such a plant is now put off to the next round, and fails the audit if no round catches it. The other suspect is an error that came late, since the default `give-up` leaves 0.6 s for a stall of the host.
+That was on a machine about half as fast, with the lane alone. **Its cause is not known.** The same three plots then ran 22 times, mostly beside other load. A mistake in the loop's script at first showed all as passed.
+
+| cores | runs | failed | findings |
+| --- | --: | --: | --- |
+| 10 or 32 | 13 | 1 | Two moves whose new interpreter took 5.7 and 5.9 s to start, beside other clusters |
+| 5 | 6 | 1 | A slow move, and the move in doubt below |
+| 3 | 3 | 3 | Slow moves, stalls and errors up to 2 s late |
+
+Two faults of the audit itself showed, and either may have been that failure.
+
+**A move in doubt was not recognised.** A partition struck between a reader's seal and its arrival, and left the source without the arbiter. The reader stayed frozen until the healing, and its writer was told of a loss.
+That is limit B: the source cannot tell this from a run in which the target has won, and there the error is owed. But the audit wanted both nodes cut from the arbiter, though a target can ask only once it has the whole process.
+The history's checker has always reasoned so (`check/verdicts.rs`), and the audit now does too, for a move that began before the cut and was refused. Two new rounds in `strictness.py` keep the excuse from a source that had the arbiter, and from a move that began in the cut.
+The time between seal and arrival grows on a slow machine.
+
+**A plant raised an exception,** on cores that were ten times too slow, since a fault had ended its stream before the three reads that it spoils. Such a plant is now put off to the next round, and fails the audit if no round catches it.
+
+A third suspect is an error that came late, since the default `give-up` leaves 0.6 s for a stall of the host.

@@ -128,6 +128,21 @@ def cut_off_after_a_move(s, delivered):
     s.call(reader, "read", "LOST", cells=4096)
 
 
+def lose_a_writer_to_a_move(s: Script, arbiter: list[str], delay: float = -0.1) -> None:
+    """A partition parts the reader from its move's target, `delay` before that move begins. The writer is on its side."""
+    writer, reader = s.end("w", "n0", True), s.end("r", "n1")
+    s.read(reader, s.write(writer, 2))
+    s.t += 1
+    began = s.t + delay
+    with s.fault(isolated=["n0", "n1", *arbiter]):
+        write = s.begin(writer, "write", writes=[[1, 2, 4]])
+        s.t += 4.4
+        s.add("end", outcome="UNKNOWN", **write)
+        s.t += 2
+    s.add("move", actor=reader, source="n1", target="n2", began=began, outcome="Refused", why="TargetSilent")
+    s.call(reader, "read", "WRITER_LOST", cells=4096)
+
+
 def caught(write):
     def test(self):
         sound, broken = Script(), Script()
@@ -397,6 +412,14 @@ class Strictness(unittest.TestCase):
             {"outcome": "Refused", "why": "RestoreFailed"} if bug else {"outcome": "Completed", "why": None}
         )
         s.add("move", actor="r", source="n1", target="n2", began=s.t, **result)
+
+    @caught
+    def test_a_move_across_a_partition_loses_a_writer_though_its_source_had_the_arbiter(s, bug):
+        lose_a_writer_to_a_move(s, arbiter=MEMBERS if bug else [])
+
+    @caught
+    def test_a_move_that_began_in_the_partition_loses_a_writer(s, bug):
+        lose_a_writer_to_a_move(s, arbiter=[], delay=1 if bug else -0.1)
 
     @caught
     def test_a_move_is_refused_for_the_verdict_of_a_stream_that_its_process_has_closed(s, bug):

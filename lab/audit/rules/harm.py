@@ -125,12 +125,17 @@ class Harm:
                 yield Blow(outage.began, outage.struck, max(outage.ended, move.ended), "B")
 
     def doubts(self, move):
-        """The outages in which the two nodes of a move had lost each other, and neither could get a verdict."""
+        """The outages in which the two nodes of a move had lost each other, and neither could get a verdict.
+
+        Only a target that has the whole process can ask for one, and it then wins against a source that cannot ask.
+        So the target of a move that was refused had none to get, if the outage struck before the move had ended.
+        """
         nodes = {move.source, move.target}
+        is_unprepared = lambda it: move.outcome == "Refused" and move.began < it.struck and it.nodes == nodes
         return [
             it
             for it in self._timeline.among(nodes, move.began, move.ended)
-            if all(self._has_no_verdict(node, it) for node in nodes)
+            if self._has_no_verdict(move.source, it) and (is_unprepared(it) or self._has_no_verdict(move.target, it))
         ]
 
     # What must fail.

@@ -130,7 +130,9 @@ def _slow_opening(played, harm, call):
 
 def _late(played, harm, rule, text, call, nodes, due):
     ended = _end(played, harm, call)
-    halted = played.timeline.among(nodes, call.began, ended) and ended <= harm.runs_again(call.actor, due)
+    moves = (it for it in played.actors[call.actor].moves if it.began < due < it.ended)
+    is_struck = played.timeline.among(nodes, call.began, ended) or any(map(harm.doubts, moves))
+    halted = is_struck and ended <= harm.runs_again(call.actor, due)
     return Finding(rule, due, text, "A" if halted else None, ended - due, nodes)
 
 
