@@ -155,7 +155,7 @@ That was on a machine about half as fast, with the lane alone. **Its cause is no
 | 5 | 6 | 1 | A slow move, and the move in doubt below |
 | 3 | 3 | 3 | Slow moves, stalls and errors up to 2 s late |
 
-Two faults of the audit itself showed, and either may have been that failure.
+Three faults of the audit itself showed, and any may have been that failure.
 
 **A move in doubt was not recognised.** A partition struck between a reader's seal and its arrival, and left the source without the arbiter. The reader stayed frozen until the healing, and its writer was told of a loss.
 That is limit B: the source cannot tell this from a run in which the target has won, and there the error is owed. But the audit wanted both nodes cut from the arbiter, though a target can ask only once it has the whole process.
@@ -164,4 +164,6 @@ The time between seal and arrival grows on a slow machine.
 
 **A plant raised an exception,** on cores that were ten times too slow, since a fault had ended its stream before the three reads that it spoils. Such a plant is now put off to the next round, and fails the audit if no round catches it.
 
-A third suspect is an error that came late, since the default `give-up` leaves 0.6 s for a stall of the host.
+**A plant was missed,** with no finding and no great load. It misreports a move, which shows only if the process takes a step before its next move, and this one took none. It now chooses a move that has such a step.
+
+A further suspect is an error that came late, since the default `give-up` leaves 0.6 s for a stall of the host.

@@ -287,9 +287,14 @@ def _run_on_after_leaving(site):
 
 
 def _misreport_a_move(site):
-    moved = [
-        it for it in site.played.moves if it.outcome == "Completed" and it.actor.startswith("listener.worker")
-    ]
+    def has_witness(move):
+        """Only a step before the next move shows where the process was."""
+        actor = site.played.actors[move.actor]
+        following = min((it.began for it in actor.moves if it.began > move.began), default=site.played.over)
+        return any(move.ended < t < following for t, _ in actor.seen)
+
+    completed = (it for it in site.played.moves if it.outcome == "Completed")
+    moved = [it for it in completed if it.actor.startswith("listener.worker") and has_witness(it)]
     refuse = lambda it: it | {"outcome": "Refused", "why": "TargetSilent"}
     return moved and [
         refuse(it) if it["event"] == "move" and it["t"] == moved[0].t else it for it in site.events
