@@ -12,7 +12,15 @@ import select
 import socket
 import sys
 from collections.abc import Callable
-from socket import AF_INET, AF_INET6, AF_UNIX, IPPROTO_IP, IPPROTO_TCP, SOCK_DGRAM, SOL_SOCKET
+from socket import (
+    AF_INET,
+    AF_INET6,
+    AF_UNIX,
+    IPPROTO_IP,
+    IPPROTO_TCP,
+    SOCK_DGRAM,
+    SOL_SOCKET,
+)
 from typing import Any
 
 STEPS, MOVE_EVERY = 240, 20
