@@ -153,4 +153,6 @@ The host was busy in four of the six runs. These are times over bash's, for each
 
 So the gain is about 12% on loopback, where the first version had shown 18%, and **there is none with a real round trip.** The targets are still missed.
 
-**Text tools were slower in all six pairs.** The suspect is the credit, which stdio's blocks had renewed after each batch and now only for each sixteenth of the room. They renew it after each batch again.
+**Text tools were slower in all six pairs.** The suspect is the credit, which stdio's blocks had renewed after each batch and now only for each sixteenth of the room. They renew it after each batch again, and whether that cures it has not been measured.
+
+All nine bugs of `scripts/stdio-planted` are caught. On the final code 50 walks, 5 kills and 19 walks with moves equalled bash's. One earlier batch of five failed at a load of 400, when a line ran past its 120 s; the same seeds passed later.
