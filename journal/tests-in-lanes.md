@@ -159,7 +159,7 @@ Three faults of the audit itself showed, and any may have been that failure.
 
 **A move in doubt was not recognised.** A partition struck between a reader's seal and its arrival, and left the source without the arbiter. The reader stayed frozen until the healing, and its writer was told of a loss.
 That is limit B: the source cannot tell this from a run in which the target has won, and there the error is owed. But the audit wanted both nodes cut from the arbiter, though a target can ask only once it has the whole process.
-The history's checker has always reasoned so (`check/verdicts.rs`), and the audit now does too, for a move that began before the cut and was refused. Two new rounds in `strictness.py` keep the excuse from a source that had the arbiter, and from a move that began in the cut.
+The history's checker has always reasoned so (`check/verdicts.rs`), and the audit now does too, for a move that began before the cut and was refused. **So the audit excuses more than it did,** and limit B now has that clause. Three new rounds in `strictness.py` keep the excuse from a source that had the arbiter, a move that began in the cut, and one that had not been sealed. A second reader found the last.
 The time between seal and arrival grows on a slow machine.
 
 **A plant raised an exception,** on cores that were ten times too slow, since a fault had ended its stream before the three reads that it spoils. Such a plant is now put off to the next round, and fails the audit if no round catches it.

@@ -128,8 +128,8 @@ def cut_off_after_a_move(s, delivered):
     s.call(reader, "read", "LOST", cells=4096)
 
 
-def lose_a_writer_to_a_move(s: Script, arbiter: list[str], delay: float = -0.1) -> None:
-    """A partition parts the reader from its move's target, `delay` before that move begins. The writer is on its side."""
+def lose_a_writer_to_a_move(s: Script, arbiter: list[str], delay: float = -0.1, is_sealed: bool = True) -> None:
+    """A partition parts the reader from the target of a move that begins `delay` after it. The writer is on its side."""
     writer, reader = s.end("w", "n0", True), s.end("r", "n1")
     s.read(reader, s.write(writer, 2))
     s.t += 1
@@ -138,6 +138,8 @@ def lose_a_writer_to_a_move(s: Script, arbiter: list[str], delay: float = -0.1) 
         write = s.begin(writer, "write", writes=[[1, 2, 4]])
         s.t += 4.4
         s.add("end", outcome="UNKNOWN", **write)
+        if not is_sealed:
+            s.call(reader, "sleep", "OK", hold=None)
         s.t += 2
     s.add("move", actor=reader, source="n1", target="n2", began=began, outcome="Refused", why="TargetSilent")
     s.call(reader, "read", "WRITER_LOST", cells=4096)
@@ -416,6 +418,10 @@ class Strictness(unittest.TestCase):
     @caught
     def test_a_move_across_a_partition_loses_a_writer_though_its_source_had_the_arbiter(s, bug):
         lose_a_writer_to_a_move(s, arbiter=MEMBERS if bug else [])
+
+    @caught
+    def test_a_move_that_had_not_been_sealed_loses_a_writer(s, bug):
+        lose_a_writer_to_a_move(s, arbiter=[], is_sealed=not bug)
 
     @caught
     def test_a_move_that_began_in_the_partition_loses_a_writer(s, bug):

@@ -128,10 +128,11 @@ class Harm:
         """The outages in which the two nodes of a move had lost each other, and neither could get a verdict.
 
         Only a target that has the whole process can ask for one, and it then wins against a source that cannot ask.
-        So the target of a move that was refused had none to get, if the outage struck before the move had ended.
+        So the target of a move that was refused had none to get, if the outage struck after the seal.
         """
-        nodes = {move.source, move.target}
-        is_unprepared = lambda it: move.outcome == "Refused" and move.began < it.struck and it.nodes == nodes
+        nodes, seen = {move.source, move.target}, self._played.actors[move.actor].seen
+        is_sealed = lambda it: move.began < it.struck and not any(it.struck + PROMPTLY < t < it.ended - PROMPTLY for t, _ in seen)
+        is_unprepared = lambda it: move.outcome == "Refused" and it.nodes == nodes and is_sealed(it)
         return [
             it
             for it in self._timeline.among(nodes, move.began, move.ended)
