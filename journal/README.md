@@ -58,6 +58,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 
 - [Overload: memory, and time](overload.md)
 - [Twice the capacity](twice-the-capacity.md)
+- [A slow machine is held down](a-slow-machine-is-held-down.md)
 - [A node that is short of CPU must not look dead](overload-of-cpu.md)
 - [Telling when a node is overloaded, and reporting on a run that was](measuring-overload.md)
 - [Why a flooded node held three times its budget](budget-overrun.md)
@@ -81,6 +82,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 
 - [Cheaper turns, and a build with a profile](cheaper-turns.md)
 - [The peak fits on one machine](the-peak-fits.md)
+- [Where the time goes at the peak, on one machine](where-the-time-goes.md)
 - [The calm peak on real machines](the-calm-peak-on-real-machines.md)
 - [Why the peak does not fit one machine](peak.md)
 - [The wait of a write that meets a move](the-wait-at-a-move.md)

@@ -72,6 +72,22 @@ changed was not built either: it alters the proof, and a join is 15 times less l
 
 The first test at this size saw no census at all. One begins only when the sharer reads.
 
+## On 2,000 daemons
+
+`scripts/bench-commands` ran as an ordinary user on a quiet machine of 32 cores, without LTO, three times in turn. Each cell has the three runs' medians. The changes were timed only together.
+
+| | 016e3fdf | with the changes |
+| --- | --- | --- |
+| `kill` by id, ms | 470, 480, 466 | 28, 27, 24 |
+| `move` by id, ms | 687, 675, 646 | 187, 198, 181 |
+| Of that, the move itself | 190, 183, 157 | 158, 169, 153 |
+| `status`, ms | 2,145, 2,036, 2,284 | 748, 881, 804 |
+| `ps`, ms | 984, 967, 952 | 691, 825, 700 |
+| A batch of 1,000 moves | 936 refused each time | all completed, at 1,867, 1,672 and 1,946 a second |
+| `balance` for 12 s, of 7 moves that were due | not run; 0; 0 | 7, **2**, 7 |
+
+A move's own 160 ms, against 40 among 50 nodes, was not traced. Nor was the run in which `balance` made two moves.
+
 ## Not done
 
 The roster that the arbiter clones for each node at a new generation; the commands for services, which still visit every node; a drain without the arbiter, which opens a link to every node; and `run`'s fetch of the whole roster.
