@@ -57,3 +57,8 @@ That is read from the logs and the code, and not staged in the simulator. The cu
 Here every run with small records was short of CPU as well, so a late error may be the cores' and not the network's. And the mesh is most of this network's traffic, which it is not at the peak.
 So: on 32 machines of 8 cores, where c7121f03 collapsed with over half of its cores idle, does `tessel-peak.toml` outlast one machine's loss of power and another's partition with no violation and no living node lost, and is service back within 5 s?
 One machine has too few cores for that load, and a smaller cluster could not be compared with the earlier run.
+
+## After the cure for slow machines
+
+With [that cure](a-slow-machine-is-held-down.md), the campaign ran once, on four cores of a machine that ran nothing else. **It still does not pass.**
+No living node was given up, before or after the healing, and the run came to its end. But 266 errors were late, the latest after 44 s, 28 had no cause, and service took 48 s to return. So the run through a power cut and a partition on real machines was not made.
