@@ -43,6 +43,13 @@ struct Line {
     replies_owed: usize,
 }
 
+impl Drop for Line {
+    /// A close alone would leave it open in a child that another thread has just forked.
+    fn drop(&mut self) {
+        rustix::net::shutdown(&self.client, rustix::net::Shutdown::Both).ok();
+    }
+}
+
 /// What came from the node with this name. After an error its line is gone.
 pub type Heard = (String, Result<Incoming, ClientError>);
 
