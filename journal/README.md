@@ -11,6 +11,8 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [What became of the bugs of 9078b33a](fixes-since-9078b33a.md)
 - [The long checks at `9c7c1241`](the-final-check.md)
 - [The last check of the record](the-last-check-of-the-record.md)
+- [The check of 0.2.0](the-check-of-0.2.0.md)
+- [The long checks of 0.2.0](the-long-checks-of-0.2.0.md)
 - [The tree that was set aside](the-tree-that-was-set-aside.md)
 - [The second tree that was set aside](the-second-tree-that-was-set-aside.md)
 
@@ -83,6 +85,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Cheaper turns, and a build with a profile](cheaper-turns.md)
 - [The peak fits on one machine](the-peak-fits.md)
 - [Where the time goes at the peak, on one machine](where-the-time-goes.md)
+- [Where the time goes at the peak, on real machines](where-the-time-goes-on-real-machines.md)
 - [The calm peak on real machines](the-calm-peak-on-real-machines.md)
 - [Why the peak does not fit one machine](peak.md)
 - [The wait of a write that meets a move](the-wait-at-a-move.md)

@@ -9,7 +9,7 @@ Unless a row says otherwise, a result is from a debug build on one machine whose
 | The twelve new reproductions hold | Each held when its fix landed, and eleven were run again together and held. |
 | The older reproductions still hold | Only those of the changed areas were run. Two fail by a changed rule: a read-only directory in `$TMPDIR` is kept in `/var/tmp`, and a cordon outlasts a restart. A few could not be set up. |
 | Each kind has an oracle that fails at c7121f03 | Files, pids, services, lent connections and Python do. The third copy's fails with that copy turned off. Those of `--tmp` and of the register itself cannot run there. |
-| At most two entries of lost data, wrong answers and holes | **Missed by three.** There were 39, and five are left. The newest is a locked private mapping of a truncated file, which c7121f03 has too. One has the attributes of two kinds of stand-in files. Another is a pid lock that a static program checks by `/proc`, or any program by a listing; six cures were rejected on paper. Speed work began with it open. Thirteen rows are now [differences](../docs/differences.md). |
+| At most two entries of lost data, wrong answers and holes | **Missed by one.** There were 39, and three are left: owners on a node that is not root, the raw clock, and a pid lock that a static program checks by `/proc`, or any program by a listing. Nine cures for that were rejected on paper. Speed work went on with it open. The cures of the last two entries have tests, and no independent one. |
 | Ordinary use is not refused | `real-programs` 14 of 14 with 790 moves; `real-sockets` 11 of 11; `real-builds` equal for bzip2 and xz, the others not run. New refusals: a stage of root's with a seccomp sandbox stays, and an undeclared file on another machine can fail a line. |
 | An independent test of each kind finds nothing new | **Missed.** They found four silent wrong answers about files, a second PostgreSQL on one directory, a hang in `accept`, a FIFO that spoilt the next run and two losses around the register. Those are fixed, but for the remainders in the list. Nobody has tested those fixes in turn. |
 | Stored services open whole | Both formats are imported, with a test. One whose creator had no `TMPDIR` now has that unset. |
@@ -20,7 +20,7 @@ Costs that were seen: nginx behind a door served 6,223 requests a second against
 
 | target | result |
 | --- | --- |
-| The collapse, on one machine | In the simulator, 255,968 false losses among 480 nodes became none. [With 160 real nodes](the-collapse-on-one-machine.md), c7121f03 and f63de307 lose thousands. 423a4f59 lost no untouched node, but restarted ones lost each other 88 times, and one had not joined after 90 s. **The campaign fails.** Those runs were short of CPU too. |
+| The collapse, on one machine | In the simulator, 255,968 false losses among 480 nodes became none. [With 160 real nodes](the-collapse-on-one-machine.md), c7121f03 loses thousands. The last run lost no living node, but had 266 late errors and 28 without a cause. **The campaign fails.** |
 | No false loss in the design's first two cases | Met: 0 and 0, against 6,620 and 2,200. |
 | The third case no worse | Met: 6 against 110. Slow heartbeat threads [no longer lose anybody](bug-an-empty-table-passes-for-silence.md) in the simulator, but for 21 on one shared core. Nodes that all stall for over 4.4 s still lose each other, which c7121f03 outlasted. |
 | A death, pause or cut ends streams within 5 s | The tests of it pass on quiet cores. **On busy cores it is often missed,** and in three campaigns of five more often than before the mesh's last changes: 74 late errors against 8 for a partition through the middle, and 1,155 against 267 for mass faults. One run each, at 7ff1b3bb. |
@@ -28,7 +28,7 @@ Costs that were seen: nginx behind a door served 6,223 requests a second against
 | `half-with-faults.toml`: 20 ms and no violation | **Missed, and worse than before** when it was last run whole; see the table below. [Slices](faults-on-overloaded-cores.md) on the later mesh had late errors, and none without a cause. |
 | Twice the capacity; one scheduler; reserved CPU; the watchdog's abort | **Missed.** In [surges of 20 s](twice-the-capacity.md) no node was lost and the pace was 0.86 and 0.89, but streams stood still for 6 and 26 s. A scheduler measured worse, and was not kept. The units have a weight and heartbeats a priority, whose gain is not measured. The abort is not explained. |
 | At most 5 late or needless errors in 100,000 seeds | **Missed:** [2 of 8,400](the-cost-of-the-core.md) by default, and 16 of 8,400 under a long `give-up`. No fresh stories were run. No byte was silently lost, repeated or misrouted. Two seeds that the checks run newly fail, and are pinned. |
-| The peak on 32 machines through two faults | Not run. It waits for the campaign on one machine. **[Two runs with no fault](the-calm-peak-on-real-machines.md) lost living nodes,** 47,561 and 2,307 times. |
+| The peak on 32 machines through two faults | **Not run,** since it waits for the campaign on one machine. A machine that lost 60% of its CPU for 10 s [was deaf for 337 s](a-slow-machine-is-held-down.md), and 73,414 living nodes were given up. Two such machines now cost 0 in one run and 147 in another. That cure acts only above 64 nodes, as it broke three small scenarios. [Of three runs with no fault](where-the-time-goes-on-real-machines.md), none gave a node up, but **two broke promises** as their streams closed. |
 | 10,000 nodes lose a tenth | Met, in one seed: no false loss, deaths found within 4.43 s, and at most 44 probes beyond a node's allowance. Each of three hubs sends 13,500 packets a second. |
 | `crates/mesh` under 4,200 lines; its page under 1,400 words | **Missed:** 5,958, from 6,383. The page has 1,387. |
 
@@ -56,7 +56,7 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 | Half the first version's wait for `tessel-half.toml` and `pipelines.toml` | Not run in turn. The half waited 1.16 ms in one run of 10 s, where the first version had 2.4 to 2.7 on another host. |
 | A freeze in 2.2 round trips, a move in 3.5, a shared write in 2.5 | **Two missed:** [2.4, 3.5 and 2.9](the-cost-of-the-core.md), for a fifth of `tessel-tenth.toml` in one run at f63de307. |
 | A node's cost within 1.3 times from 200 to 2,000 nodes | CPU 0.87. Memory **missed,** at 1.6. |
-| No group over 3 times a real network's p99 | **Missed:** [1.0 to 2.6 for four groups, 3.6 and 5.1 for two](the-calm-peak-on-real-machines.md), in a run that broke promises in its opening. |
+| No group over 3 times a real network's p99 | **Missed.** In [the one clean run](where-the-time-goes-on-real-machines.md), five groups had 0.8 to 2.1, `queues` 4.1, and `build` fell behind. |
 | Crowds | A write to a reader with 650 writers takes a third of the instructions, and a move of a server with 2,000 sockets a fifth fewer. No gain in a wait was shown. |
 | Idle wake-ups and memory | The heartbeat thread wakes 6.6 times a second, against 17.8. A resting peer takes about 105 bytes of the mesh. |
 | `rebalance.toml`, `storm.toml`, and the floor in turn | Not measured. |
@@ -69,14 +69,14 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 | The ring's oracle, on 10,000 walks | 1,250 walks, 1,000 kills and 158 walks with moves equal bash. It catches five planted bugs of five, one only after it was strengthened. |
 | An independent test of the ring | [No byte was lost or reordered.](stdios-ring.md#an-independent-test) It found a hang under a tight quota, whose fix nobody else has tested. The ring has run only on Linux 6.18 with glibc 2.36. |
 | A window that grows | [Built.](growing-windows.md) Its own gain is within the noise. |
-| A strict write of 4 KiB in 50 µs | **Missed:** 137 to 152 µs, against 141 to 164 at c7121f03, on a quiet machine. |
+| A strict write of 4 KiB in 50 µs | @4K@ |
 | Writes of 1 MiB at 3 times Redis | **Missed:** 1.2 times from Rust, and 0.44 under `run`. Doors and Python are no faster, and nginx's kept connections may be 11 to 20% slower. |
 | `exec`, and reruns | [Built](launchers-and-reruns.md), and tested with CMake and ninja. |
 | `run true` in 10 ms; 500 recipes a second; builds within 1.15 | **[All missed:](the-cost-of-a-start.md#on-a-quiet-machine)** 25 to 26 ms; 468; 1.92 for busybox and 1.37 for xz-utils. |
-| Strict writes by the ring | [Built and not released.](writes-by-the-ring.md) Its first form took everyday pipelines from 1.82 to 1.49, and 4 KiB from 190 to 116 µs. An independent test mended two faults, and that form is neither timed nor checked by anybody else. |
+| Strict writes by the ring | [Released,](writes-by-the-ring.md) after an independent test and a second reading. |
 | `bench-meeting` in 5 ms; freezes of 5 and 15 ms | **Not shown.** On overloaded cores its p99 fell from 53 and 57 ms to 31 and 22, with one change that was then taken back. A small program's freeze did not change. |
 | 50 ms for every real program | **Not shown.** [Python's pools, git and ffmpeg go by twin](a-twins-kernel-state.md), in 32, 29 and 183 ms on overloaded cores. Pools took 284 and ffmpeg 1,008. |
-| Memory copied at the link's speed | **Missed.** [The cause](moving-by-twin.md) is the tunnels' small packets, and is not mended. |
+| Memory copied at the link's speed | [On loopback without offload,](moving-by-twin.md) 30 became 696 MiB/s at an MTU of 9,000, and 43 became 65 at 1,500. Not timed on a real link. |
 
 ## Operation
 
@@ -88,11 +88,20 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 | Drains that end | Built. A job that runs make moves only within its machine. |
 | Bad input to each new flag | Met. |
 | A dashboard for Grafana | Its queries pass `promtool` and name real metrics. It has not been opened in Grafana. |
-| Commands at 2,000 nodes; `service update` | Not begun. |
+| On 2,000 daemons: `move` and `kill` in 50 ms; `status` and `ps` in 1 s | [Met](commands-at-scale.md#on-2000-daemons) by `kill`, `status` and `ps`. **Missed** by `move`, at 181 to 198 ms, of which the search is 30. |
+| `balance` makes 500 moves a second; the costs at 10,000 nodes | **Not shown.** A batch made 1,672 to 1,946 a second, and `balance` itself only spread eight programs. A census of 2,000 takes 35 s in the simulator. Nothing was simulated at 10,000. |
+| `service update` under `wrk` loses no request | [Met:](updating-services.md) none of 200,662, and none in an independent test with five servers. |
+| A worker that has stopped accepting is replaced | **Not built.** It cannot be told from a busy one. |
 
 ## Copies and sockets
 
-Not begun.
+| target | result |
+| --- | --- |
+| `--copies`, with its speeds | **Not built.** [The designs](copies-of-a-stage.md) are recorded. |
+| New kinds of socket, each held against the kernel | [Built](datagrams-and-loops.md) for Unix datagram clients, TCP pairs within a stage, and UDP sockets that only send. Those last need `--one-way-udp`, since nothing shows whether an answer is coming. Ten seeds of each equal the kernel. |
+| Side listeners, inotify and System V memory | **Not built.** They are refused, with the reason. |
+| A JVM, a Node and a Go program with a side port; 28 of 35 cases | **Not met,** for want of side listeners. The 35 were not run again. |
+| Later stages publish no part after a loss | [Met](kill-on-loss.md) by `--kill-on-loss`. |
 
 ## The house
 
@@ -101,5 +110,8 @@ Not begun.
 | Services, jobs, the stage's six parts and the faults are moved | Done. |
 | No more than 134,000 lines | **Missed, and growing:** about 146,500. |
 | The README under 1,500 words, with the full list elsewhere | Met. |
-| `scripts/test` passes five times of five, in 15 minutes | **Missed.** Three tests [failed by chance](tests-in-lanes.md#three-failures-by-chance-at-223b1314-and-f63de307); one cause is mended, one avoided and one unknown. A run takes 15 to 23 minutes. At c7121f03 eleven tests failed on a kernel without `CONFIG_AF_UNIX_OOB`, which is mended. |
-| The manual, the figures and the last audit | The journal has [an index](README.md), and the page of figures is short, with no plots yet. The rest is not begun. |
+| `scripts/test` passes five times of five, in 15 minutes | **Missed.** A run takes about 17.5 minutes here, and more on a slower host. Of the last four before the release, two passed. [The failures](tests-in-lanes.md) were a race in the bench and sockets that a forked child kept open, both mended, and one of the audit whose reason was lost. |
+| The manual | `run.md` and `design.md` are rewritten, and split into ten pages, which together are only 7 to 8% shorter. A check finds no dead link. |
+| Each open bug has a test that is expected to fail | **Missed:** @NOTEST@ known issues have none. |
+| The last audit | @AUDIT@ |
+| The long checks | @LONG@ |

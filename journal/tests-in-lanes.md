@@ -167,3 +167,9 @@ The time between seal and arrival grows on a slow machine.
 **A plant was missed,** with no finding and no great load. It misreports a move, which shows only if the process takes a step before its next move, and this one took none. It now chooses a move that has such a step.
 
 A further suspect is an error that came late, since the default `give-up` leaves 0.6 s for a stall of the host.
+
+## Sockets that a forked child kept open
+
+At e68bc4da a new test of the commands' connections counted 265 open at once, for a bound of 256. It had passed ten times, but only by itself.
+Another test of that binary starts thousands of shells, and each child has copies of all descriptors until its `exec`. Beside it, that test or its sibling failed in 14 runs of 14, and alone in none of 6.
+A connection that is dropped is now shut down as well as closed. Both then passed 12 runs of 12 beside the shells. So a new test must be tried in its whole binary.
