@@ -30,7 +30,7 @@ Costs that were seen: nginx behind a door served 6,223 requests a second against
 | At most 5 late or needless errors in 100,000 seeds | **Missed:** [2 of 8,400](the-cost-of-the-core.md) by default, and 16 of 8,400 under a long `give-up`. No fresh stories were run. No byte was silently lost, repeated or misrouted. Two seeds that the checks run newly fail, and are pinned. |
 | The peak on 32 machines through two faults | **Not run,** since it waits for the campaign on one machine. A machine that lost 60% of its CPU for 10 s [was deaf for 337 s](a-slow-machine-is-held-down.md), and 73,414 living nodes were given up. Two such machines now cost 0 in one run and 147 in another. That cure acts only above 64 nodes, as it broke three small scenarios. [Of three runs with no fault](where-the-time-goes-on-real-machines.md), none gave a node up, but **two broke promises** as their streams closed. |
 | 10,000 nodes lose a tenth | Met, in one seed: no false loss, deaths found within 4.43 s, and at most 44 probes beyond a node's allowance. Each of three hubs sends 13,500 packets a second. |
-| `crates/mesh` under 4,200 lines; its page under 1,400 words | **Missed:** 5,958, from 6,383. The page has 1,387. |
+| `crates/mesh` under 4,200 lines; its page under 1,400 words | **Both missed:** 6,060 lines, from 6,383, and 1,508 words. |
 
 Half the peak, with a thirty-second of its nodes killed and another cut off, ran three times in turn with c7121f03 on a quiet machine of 32 cores. The builds were release ones without LTO.
 The new code was the rewritten mesh just before its last fix. Nodes were overloaded for 37 to 48% of each run, and all six broke promises. No history was kept, so nothing is traced.
@@ -108,9 +108,9 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 | target | result |
 | --- | --- |
 | Services, jobs, the stage's six parts and the faults are moved | Done. |
-| No more than 134,000 lines | **Missed, and growing:** about 146,500. |
+| No more than 134,000 lines | **Missed:** 149,500. |
 | The README under 1,500 words, with the full list elsewhere | Met. |
-| `scripts/test` passes five times of five, in 15 minutes | **Missed.** A run takes about 17.5 minutes here, and more on a slower host. Of the last four before the release, two passed. [The failures](tests-in-lanes.md) were a race in the bench and sockets that a forked child kept open, both mended, and one of the audit whose reason was lost. |
+| `scripts/test` passes five times of five, in 15 minutes | **Missed.** A run takes about 17.5 minutes here, and more on a slower host. Of three runs just before the release, one passed. [The failures](tests-in-lanes.md) were a race in the bench and sockets that a forked child kept open, both mended, and one of the audit whose reason was lost. |
 | The manual | `run.md` and `design.md` are rewritten, and split into ten pages, which together are only 7 to 8% shorter. A check finds no dead link. |
 | Each open bug has a test that is expected to fail | **Missed:** @NOTEST@ known issues have none. |
 | The last audit | @AUDIT@ |
