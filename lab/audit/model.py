@@ -174,7 +174,9 @@ class Round:
             outcome = {target: "Completed", None: "Pending"}.get(place, "Refused")
             source = min(actor.places(t, t))
             actor.moves.append(
-                SimpleNamespace(source=source, target=target, began=t, ended=ended, outcome=outcome)
+                SimpleNamespace(
+                    actor=actor.name, source=source, target=target, began=t, ended=ended, outcome=outcome
+                )
             )
             actor.moves.sort(key=lambda move: move.began)
 
