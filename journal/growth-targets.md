@@ -9,8 +9,8 @@ Unless a row says otherwise, a result is from a debug build on one machine whose
 | The twelve new reproductions hold | Each held when its fix landed, and eleven were run again together and held. |
 | The older reproductions still hold | Only those of the changed areas were run. Two fail by a changed rule: a read-only directory in `$TMPDIR` is kept in `/var/tmp`, and a cordon outlasts a restart. A few could not be set up. |
 | Each kind has an oracle that fails at c7121f03 | Files, pids, services, lent connections and Python do. The third copy's fails with that copy turned off. Those of `--tmp` and of the register itself cannot run there. |
-| At most two entries of lost data, wrong answers and holes | **Missed by one.** There were 39, and three are left: owners on a node that is not root, the raw clock, and a pid lock that a static program checks by `/proc`, or any program by a listing. Nine cures for that were rejected on paper. Speed work went on with it open. The cures of the last two entries have tests, and no independent one. |
-| Ordinary use is not refused | `real-programs` 14 of 14 with 790 moves; `real-sockets` 11 of 11; `real-builds` equal for bzip2 and xz, the others not run. New refusals: a stage of root's with a seccomp sandbox stays, and an undeclared file on another machine can fail a line. |
+| At most two entries of lost data, wrong answers and holes | **Missed by two.** There were 39, and four are left: owners on a node that is not root, the raw clock, an order among sharers that the last seeds found, and a pid lock that a static program checks by `/proc`, or any program by a listing. Nine cures for that were rejected on paper. Speed work went on with it open. The cures of the last two entries have tests, and no independent one. |
+| Ordinary use is not refused | [At the end,](the-long-checks-of-0.2.0.md) `real-programs` 18 of 18 gave bash's output, and one moved too seldom; `real-sockets` 11 of 11; `real-builds` equal for bzip2 and xz, the others not run. New refusals: a stage of root's with a seccomp sandbox stays, and an undeclared file on another machine can fail a line. |
 | An independent test of each kind finds nothing new | **Missed.** They found four silent wrong answers about files, a second PostgreSQL on one directory, a hang in `accept`, a FIFO that spoilt the next run and two losses around the register. Those are fixed, but for the remainders in the list. Nobody has tested those fixes in turn. |
 | Stored services open whole | Both formats are imported, with a test. One whose creator had no `TMPDIR` now has that unset. |
 
@@ -27,7 +27,7 @@ Costs that were seen: nginx behind a door served 6,223 requests a second against
 | Under a `give-up` of 30 s, real work outlasts 12 s | Met by `patience::` for a pipeline, a job, a build and a door. `partitions.toml` failed 1 write of 1,190,401 in one run, which was not traced, and none of 1,135,778 in another, in which 1,537 reports were late. |
 | `half-with-faults.toml`: 20 ms and no violation | **Missed, and worse than before** when it was last run whole; see the table below. [Slices](faults-on-overloaded-cores.md) on the later mesh had late errors, and none without a cause. |
 | Twice the capacity; one scheduler; reserved CPU; the watchdog's abort | **Missed.** In [surges of 20 s](twice-the-capacity.md) no node was lost and the pace was 0.86 and 0.89, but streams stood still for 6 and 26 s. A scheduler measured worse, and was not kept. The units have a weight and heartbeats a priority, whose gain is not measured. The abort is not explained. |
-| At most 5 late or needless errors in 100,000 seeds | **Missed:** [2 of 8,400](the-cost-of-the-core.md) by default, and 16 of 8,400 under a long `give-up`. No fresh stories were run. No byte was silently lost, repeated or misrouted. Two seeds that the checks run newly fail, and are pinned. |
+| At most 5 late or needless errors in 100,000 seeds | **Missed:** [15 of 30,000](the-long-checks-of-0.2.0.md) by default, 24 of 15,000 under a long `give-up`, and 1 of 30,000 stories. No byte was lost, repeated or misrouted. One seed read out of order across sharers. |
 | The peak on 32 machines through two faults | **Not run,** since it waits for the campaign on one machine. A machine that lost 60% of its CPU for 10 s [was deaf for 337 s](a-slow-machine-is-held-down.md), and 73,414 living nodes were given up. Two such machines now cost 0 in one run and 147 in another. That cure acts only above 64 nodes, as it broke three small scenarios. [Of three runs with no fault](where-the-time-goes-on-real-machines.md), none gave a node up, but **two broke promises** as their streams closed. |
 | 10,000 nodes lose a tenth | Met, in one seed: no false loss, deaths found within 4.43 s, and at most 44 probes beyond a node's allowance. Each of three hubs sends 13,500 packets a second. |
 | `crates/mesh` under 4,200 lines; its page under 1,400 words | **Both missed:** 6,060 lines, from 6,383, and 1,508 words. |
@@ -75,7 +75,7 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 | `run true` in 10 ms; 500 recipes a second; builds within 1.15 | **[All missed:](the-cost-of-a-start.md#on-a-quiet-machine)** 25 to 26 ms; 468; 1.92 for busybox and 1.37 for xz-utils. |
 | Strict writes by the ring | [Released,](writes-by-the-ring.md) after an independent test and a second reading. |
 | `bench-meeting` in 5 ms; freezes of 5 and 15 ms | **Not shown.** On overloaded cores its p99 fell from 53 and 57 ms to 31 and 22, with one change that was then taken back. A small program's freeze did not change. |
-| 50 ms for every real program | **Not shown.** [Python's pools, git and ffmpeg go by twin](a-twins-kernel-state.md), in 32, 29 and 183 ms on overloaded cores. Pools took 284 and ffmpeg 1,008. |
+| 50 ms for every real program | **Missed** by 7 of 18, on five busy cores in a development build: the medians were 12 to 294 ms. 690 of 692 moves went by a twin. |
 | Memory copied at the link's speed | [On loopback without offload,](moving-by-twin.md) 30 became 696 MiB/s at an MTU of 9,000, and 43 became 65 at 1,500. Not timed on a real link. |
 
 ## Operation
@@ -114,4 +114,4 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 | The manual | `run.md` and `design.md` are rewritten, and split into ten pages, which together are only 7 to 8% shorter. A check finds no dead link. |
 | Each open bug has a test that is expected to fail | **Missed:** @NOTEST@ known issues have none. |
 | The last audit | @AUDIT@ |
-| The long checks | @LONG@ |
+| The long checks | [Seeds, stories, and the real programs, builds and sockets ran.](the-long-checks-of-0.2.0.md) The planted bugs, the fuzzers and the campaigns **did not.** Of the README's two commands, `scripts/test` passed on a fresh machine at 016e3fdf, and the demo ran from a binary that was already built. |
