@@ -56,7 +56,7 @@ The programs were built at e68bc4daa. Two runs went on at once, each on eight co
 
 **The plot that failed** was the first round of `scripts/audit --seed 6412 --plots jobs-keeper-dies jobs-stage-out jobs-keeper-out-without-arbiter`, with 13 findings at a load of 21.
 Two members were killed, and a keeper's node heard nobody for 6.5 s. A second after the healing a new generation served, and the nodes entered its roster anew. Yet three of nine jobs stayed "out of reach" until the round ended, over four minutes later.
-`attach` gave 125 for two, with 840,895 of 1,115,087 and 0 of 228,894 saved bytes read. Their processes were still there, so the bytes may have been too. The cause was not traced, and the plot was not repeated. The tester stopped that run in its second round.
+`attach` gave 125 for two, with 840,895 of 1,115,087 and 0 of 228,894 saved bytes read. Their processes were still there, so the bytes may have been too. The tester stopped that run in its second round. [The cause](the-long-checks-of-0.2.0.md#jobs-that-stayed-out-of-reach) was found afterwards: both members had lost their disks, so the register was closed until an administrator would open it.
 
 **A third fault of the audit** showed: after the change to limit B, `drain-bystander` ended with a traceback, since a drain's moves named no actor. The tester mended that, and the kept round was judged again. Its two fellow plots were then run with another seed.
 
