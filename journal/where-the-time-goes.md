@@ -1,6 +1,7 @@
 # Where the time goes at the peak, on one machine
 
 **Problem.** Writes that meet a move waited [6 to 7 ms](the-peak-fits.md) at the 99th percentile, for a target of 5. That the rest was the wait for a core was only a guess.
+It is now measured, and the wait is **5.3 to 5.5 ms** on a quiet host. The targets of 5 ms, 22 cores, 10 GiB and an opening in 20 s are all still **missed**. On a busy host the peak does not fit at all.
 
 ```sh
 RUSTFLAGS=-Cforce-frame-pointers=yes CARGO_PROFILE_RELEASE_LTO=thin CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 scripts/build-release
@@ -63,8 +64,66 @@ The two were measured together, on `tessel-half.toml` for 130 s, without LTO or 
 | Writes that meet a move, p99 and p99.9, ms | 2.65, 10.9 | 2.08, 5.4 |
 | Cores that the host withheld | 0.8 | 0.1 |
 
+## The final figures
+
+e68bc4daa, with a profile, took turns with the floor and with c7121f03, on seeds 9201 to 9203. That one had thin LTO and no profile, and was measured for 20 s. The host withheld under 0.05 cores.
+None broke a promise, and all completed every move. The commit before the change did not run on this machine, so the fall from 6.2 to 6.8 ms is not shown to be its doing.
+
+| | the floor, with first contacts | c7121f03 | e68bc4daa | target |
+| --- | --- | --- | --- | --- |
+| Writes that meet a move, p99 in ms | | 23,735; 23,028; 22,645 | **5.27; 5.39; 5.54** | 5 |
+| The same, median | | 1,243; 589; 377 | 0.43; 0.42; 0.43 | |
+| All writes, p99 | 0.48; 0.42; 0.43 | 13,465; 8,419; 6,685 | 4.37; 4.26; 4.50 | |
+| The same, median | 0.15; 0.13; 0.14 | 44; 32; 22 | 0.29; 0.29; 0.30 | |
+| A freeze, p99 | | 997; 649; 597 | 7.7; 7.2; 7.7 | |
+| Cores | 15.5; 13.7; 14.1 | 30.9; 31.4; 32.2 | 26.1; 26.1; 26.2 | 22 |
+| GiB | | 19.4; 18.8; 18.7 | 16.9; 16.9; 16.9 | 10 |
+| Opening, s | | 71; 57; 60 | 32; 31; 29 | 20 |
+
+![The distribution of the waits](../docs/peak-waits.svg)
+
+![Each second's 99th percentile](../docs/peak-by-second.svg)
+
+## The table again
+
+The same build and machine, seed 9204. The sampling and the traces raised the headline to 6.1 ms.
+
+| | start | opening | load | drain |
+| --- | --: | --: | --: | --: |
+| Half, 90% and the last of the nodes had finished, s | 1.6, 3.0, 3.3 | 30.8, 30.9, 31.0 | 119.98, 120.00, 120.01 | 3.1, 3.3, 3.4 |
+| The limit | not counted | 13 s | 120 s on 14 cores | not counted |
+| Over the limit | | 2.4 times | 1.9 times | |
+| Cores busy up to the 90%, of 32 | 14.4 | 31.7 | 26.6 | 25.4 |
+| Computing, without cryptography | 7.2 | 9.8 | 11.6 | 12.4 |
+| Cryptography | 1.0 | 13.3 | 2.0 | 1.4 |
+| Sending and receiving, in the kernel | 0.7 | 5.6 | 8.2 | 8.6 |
+| Waking and switching | 0.6 | 1.7 | 4.0 | 1.9 |
+| The rest of the kernel | 3.7 | 1.3 | 0.8 | 1.1 |
+| On the disk; waiting for it | 1.2; 0.0 | at most 0.1; 0.0 | at most 0.2; 0.0 | at most 0.3; 0.0 |
+| Idle cores | 17.3 | 0.1 | 4.3 | 1.7 |
+| Loops of 2,000 that ran; that waited for a core | 9; 18 | 27; 1,763 | 24; 82 | 23; 1,460 |
+
+| | all writes | those that meet a move |
+| --- | --- | --- |
+| Median and p99, ms | 0.32, 4.97 | 0.45, 6.11 |
+| The slowest 1%: a node waiting for a core; running; both asleep | **77%**; 6%; 17%, in 4,634 traced | **83%**; 6%; 11%, in 65 traced |
+| An end frozen | 0% | 19% |
+| Before the call | 25% | 19% |
+| Groups | `analysis` 34%, the front door 28%, `queues` 23% | `build` 61%, `analysis` 11%, `services` 11% |
+| The worst second; the worst node | 4%; 1% | 6%; 1% |
+
+A loop waited 0.15 ms for a core at the median, and 2.4 ms at the 99th percentile. In waits of over 2 ms its core ran other loops' short turns for 87% of the time, **while 3.5 cores were idle**.
+A handshake in a write's way would count as running or asleep, and was not told apart.
+
+## What stands in the way
+
+- **The wait** is for a core, at 83% of the machine. No node, long turn or disk stands out, so only less work will shorten it. The floor uses 14 cores, and the kernel alone takes 13 here: a write makes 3.2 packets and 4.2 switches, where the floor sends two.
+- **Releases still show.** They begin at about second 76. The median second's p99 is 4.2 to 4.6 ms before, and 5.6 to 6.2 after. At half the peak they still cost about 1.5 cores. The other end takes a release for a broken link, and a goodbye that said why could spare it that. A longer life for links would only move the cost out of the measured time.
+- **The opening** is first contacts: 410 core-seconds of cryptography. Without any, the rest would take 18 s. It needs fewer distinct pairs of nodes, or a cheaper handshake.
+- **Memory** was not worked on.
+
 ## What failed
 
-- **Two machines gave no figure.** On one, the host withheld 12.8 cores and the floor itself waited 623 ms. On the other the peak ended before its load began, while its cores waited 902 s for the host's, and its error was not kept. Later runs began with the floor, and left a machine from which over 1.5 cores were withheld.
+- **Two machines gave no figure.** On one, the host withheld 12.8 cores and the floor itself waited 623 ms. On the other the peak ended before its load began, while its cores waited 902 s for the host's, and its error was not kept. Three more were left before any run of Driftline, because the host withheld 5 to 13 cores from the floor. So the final figures are from one machine of seven, and the only quiet one.
 - **Other slices for the loop,** of 0.1, 1 and 3 ms, and `SCHED_BATCH`, were set from outside for 5 s each in one run. The withheld cores varied from 0.4 to 4.4 meanwhile, and the waits followed those. It resolved nothing.
 - **`SCHED_RR`,** for loops and heartbeat threads, was to show what one queue for all cores gives. The heartbeat threads took all the time, and the loops ran for none of those 5 s. The cluster did not recover in the remaining 40 s, in which more settings were tried: heartbeat threads kept 7 to 22 cores, and watchdogs ended nodes.
