@@ -49,8 +49,9 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 
 | target | result |
 | --- | --- |
-| The whole peak in 5 ms, in the worst of three runs | **Missed: [6.81, 6.15 and 6.71 ms](../docs/performance.md#the-peak)** at a05337bc, with a profile. c7121f03, in turn and without one, had 23 to 25 s. No violation, and every move completed. |
-| 1.2 times the floor's cores; 10 GiB; open in 20 s | **All missed:** 26.4 cores, where the floor once took 18; 16.7 GiB; 31 s. |
+| The whole peak in 5 ms, in the worst of three runs | **Missed: [5.27, 5.39 and 5.54 ms](../docs/performance.md#the-peak)** at e68bc4da, with a profile, on the one quiet host of seven. A busy host gave 8.5 s. c7121f03, in turn and without a profile, had 23 s. No violation, and every move completed. a05337bc had 6.2 to 6.8 on another host, so the difference is not shown to be a gain. |
+| A table of where the time goes | [On one machine,](where-the-time-goes.md) the slowest writes wait for a core. [On 32,](where-the-time-goes-on-real-machines.md) the machines mostly wait for the network. |
+| 1.2 times the floor's cores; 10 GiB; open in 20 s | **All missed:** 26.1 cores, where the floor took 14 to 15.5 in turn; 16.9 GiB; 29 to 32 s. |
 | The prototype's eight changes | [Seven are kept](cheaper-turns.md), with AWS-LC as the one library. One cost throughput. |
 | A build with a profile | `scripts/build-release`. It has been timed with thin LTO, and not with its default of full LTO. |
 | Half the first version's wait for `tessel-half.toml` and `pipelines.toml` | Not run in turn. The half waited 1.16 ms in one run of 10 s, where the first version had 2.4 to 2.7 on another host. |
@@ -59,22 +60,22 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 | No group over 3 times a real network's p99 | **Missed.** In [the one clean run](where-the-time-goes-on-real-machines.md), five groups had 0.8 to 2.1, `queues` 4.1, and `build` fell behind. |
 | Crowds | A write to a reader with 650 writers takes a third of the instructions, and a move of a server with 2,000 sockets a fifth fewer. No gain in a wait was shown. |
 | Idle wake-ups and memory | The heartbeat thread wakes 6.6 times a second, against 17.8. A resting peer takes about 105 bytes of the mesh. |
-| `rebalance.toml`, `storm.toml`, and the floor in turn | Not measured. |
+| `rebalance.toml` and `storm.toml` | Not measured. |
 
 ## Real pipelines at bash's speed
 
 | target | result |
 | --- | --- |
-| Text tools within 1.2 times bash, and everyday pipelines within 1.1 | [On a quiet machine](growing-windows.md), at the geometric mean of three runs: text tools 1.03, 1.10 and 1.18, which **meets** it, though `grep` alone reached 1.78 (c7121f03: 11 to 12). **Missed** with 200 µs added, at 1.14 to 1.34, and by everyday pipelines, at 1.65 to 1.79. Not timed with moves. |
+| Text tools within 1.2 times bash, and everyday pipelines within 1.1 | [The medians of three runs,](writes-by-the-ring.md) on a partly busy host: text tools 1.18, which just **meets** it (c7121f03: 11 to 12). **Missed** with 200 µs added, at 1.60, and by everyday pipelines, at 1.77. Writes by the ring took those from 2.02, and made text tools slower, from 1.06 and 1.35; the cure for that is not timed. Nothing was timed with moves. |
 | The ring's oracle, on 10,000 walks | 1,250 walks, 1,000 kills and 158 walks with moves equal bash. It catches five planted bugs of five, one only after it was strengthened. |
 | An independent test of the ring | [No byte was lost or reordered.](stdios-ring.md#an-independent-test) It found a hang under a tight quota, whose fix nobody else has tested. The ring has run only on Linux 6.18 with glibc 2.36. |
 | A window that grows | [Built.](growing-windows.md) Its own gain is within the noise. |
-| A strict write of 4 KiB in 50 µs | @4K@ |
+| A strict write of 4 KiB in 50 µs | **Missed:** [116 µs](writes-by-the-ring.md) by the ring in its first form, against 190. |
 | Writes of 1 MiB at 3 times Redis | **Missed:** 1.2 times from Rust, and 0.44 under `run`. Doors and Python are no faster, and nginx's kept connections may be 11 to 20% slower. |
 | `exec`, and reruns | [Built](launchers-and-reruns.md), and tested with CMake and ninja. |
-| `run true` in 10 ms; 500 recipes a second; builds within 1.15 | **[All missed:](the-cost-of-a-start.md#on-a-quiet-machine)** 25 to 26 ms; 468; 1.92 for busybox and 1.37 for xz-utils. |
+| `run true` in 10 ms; 500 recipes a second; builds within 1.15 | **[All missed:](the-cost-of-a-start.md#on-a-quiet-machine)** 28 ms; 468; 1.92 for busybox and 1.37 for xz-utils. |
 | Strict writes by the ring | [Released,](writes-by-the-ring.md) after an independent test and a second reading. |
-| `bench-meeting` in 5 ms; freezes of 5 and 15 ms | **Not shown.** On overloaded cores its p99 fell from 53 and 57 ms to 31 and 22, with one change that was then taken back. A small program's freeze did not change. |
+| `bench-meeting` in 5 ms; freezes of 5 and 15 ms | **Missed:** 12, 35 and 35 ms, against 13, 10 and 22 at 016e3fdf, on a partly busy host. A small program's freeze is **missed,** at 8.2 ms, and that of 1 GiB met, at 11.4. |
 | 50 ms for every real program | **Missed** by 7 of 18, on five busy cores in a development build: the medians were 12 to 294 ms. 690 of 692 moves went by a twin. |
 | Memory copied at the link's speed | [On loopback without offload,](moving-by-twin.md) 30 became 696 MiB/s at an MTU of 9,000, and 43 became 65 at 1,500. Not timed on a real link. |
 
