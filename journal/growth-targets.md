@@ -113,6 +113,6 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 | The README under 1,500 words, with the full list elsewhere | Met. |
 | `scripts/test` passes five times of five, in 15 minutes | **Missed.** A run takes about 17.5 minutes here, and more on a slower host. Of three runs just before the release, one passed. [The failures](tests-in-lanes.md) were a race in the bench and sockets that a forked child kept open, both mended, and one of the audit whose reason was lost. |
 | The manual | `run.md` and `design.md` are rewritten, and split into ten pages, which together are only 7 to 8% shorter. A check finds no dead link. |
-| Each open bug has a test that is expected to fail | **Missed:** 54 of the 144 known issues have none. |
+| Each open bug has a test that is expected to fail | **Missed:** 55 of the 145 known issues have none. |
 | The last audit | **Not clean.** [Of 154 promises,](the-check-of-0.2.0.md) 69 held, 36 are broken by known issues, 9 broke in a run, and 40 were not checked. No byte was repeated, changed or misrouted. Two jobs' saved output could not be read while the register was closed. Only 19 of the audit's 99 plots ran. One change to the product followed it, in how commands close their connections. |
 | The long checks | [Seeds, stories, and the real programs, builds and sockets ran.](the-long-checks-of-0.2.0.md) The planted bugs, the fuzzers and the campaigns **did not.** Of the README's two commands, `scripts/test` passed on a fresh machine at 016e3fdf, and the demo ran from a binary that was already built. |

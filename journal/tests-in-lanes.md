@@ -166,7 +166,9 @@ The time between seal and arrival grows on a slow machine.
 
 **A plant was missed,** with no finding and no great load. It misreports a move, which shows only if the process takes a step before its next move, and this one took none. It now chooses a move that has such a step.
 
-A further suspect is an error that came late, since the default `give-up` leaves 0.6 s for a stall of the host.
+**The host is a further suspect.** With all that mended, two audits side by side on an otherwise idle machine both failed: clients of `serve` waited 5.3 and 10.1 s, while daemons waited for a core for up to 2.3 s at a time.
+Three rounds just afterwards, one at a time, had no finding. The code before and after these changes took the same four cores in them, and the host withheld 9 to 28 s of CPU from each. It was not measured during the two failures, so that it caused them is an inference.
+The audit can therefore still fail on a busy host. The default `give-up` also leaves only 0.6 s for a stall.
 
 ## Sockets that a forked child kept open
 
