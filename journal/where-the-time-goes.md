@@ -115,6 +115,22 @@ The same build and machine, seed 9204. The sampling and the traces raised the he
 A loop waited 0.15 ms for a core at the median, and 2.4 ms at the 99th percentile. In waits of over 2 ms its core ran other loops' short turns for 87% of the time, **while 3.5 cores were idle**.
 A handshake in a write's way would count as running or asleep, and was not told apart.
 
+## The other workloads
+
+e68bc4daa on another quiet machine, with thin LTO and **no profile**, one run each on seeds 9301 to 9305. The first version, 243738d, was built alike and took turns. None broke a promise.
+
+| | meeting a move, p50 / p99 in ms | cores | GiB | target |
+| --- | --- | --: | --: | --- |
+| `tessel-half.toml` | 0.30 / 1.71 | 15.8 | 5.9 | Half the first version's. **Not shown:** that had not ended within the 125 s it was given |
+| `pipelines.toml` | 0.24 / 1.49 | 4.7 | 1.09 | Half the first version's: **missed** |
+| The same at 243738d | 0.23 / 1.84 | 5.2 | 0.68 | |
+| `rebalance.toml` | 0.31 / 57.6 | 8.2 | 1.49 | 10 in every group: **missed**. The pipes have 1.45, the front door 26.8 and the queue 98.2 |
+| `storm.toml` | 0.21 / 2.17 | 12.6 | 1.04 | 2: **missed** |
+| Half the peak, with 32 faults | 0.38 / 1,924 | 18.7 | 8.0 | |
+
+Under the faults, 6,732 of 3.0 million writes failed, and the latest error came after 4.84 s. No node gave a living one up without a fault between them, and the longer of two recoveries took 3.8 s.
+**Writes that no fault touched waited too:** 291 ms at the 99th percentile, and 1,540 ms if they met a move. Why was not traced. Without faults, every move completed.
+
 ## What stands in the way
 
 - **The wait** is for a core, at 83% of the machine. No node, long turn or disk stands out, so only less work will shorten it. The floor uses 14 cores, and the kernel alone takes 13 here: a write makes 3.2 packets and 4.2 switches, where the floor sends two.
