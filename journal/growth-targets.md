@@ -25,7 +25,7 @@ Costs that were seen: nginx behind a door served 6,223 requests a second against
 | The third case no worse | Met: 6 against 110. Slow heartbeat threads [no longer lose anybody](bug-an-empty-table-passes-for-silence.md) in the simulator, but for 21 on one shared core. Nodes that all stall for over 4.4 s still lose each other, which c7121f03 outlasted. |
 | A death, pause or cut ends streams within 5 s | The tests of it pass on quiet cores. **On busy cores it is often missed,** and in three campaigns of five more often than before the mesh's last changes: 74 late errors against 8 for a partition through the middle, and 1,155 against 267 for mass faults. One run each, at 7ff1b3bb. |
 | Under a `give-up` of 30 s, real work outlasts 12 s | Met by `patience::` for a pipeline, a job, a build and a door. `partitions.toml` failed 1 write of 1,190,401 in one run, which was not traced, and none of 1,135,778 in another, in which 1,537 reports were late. |
-| `half-with-faults.toml`: 20 ms and no violation | **Missed, and worse than before** when it was last run whole; see the table below. [Slices](faults-on-overloaded-cores.md) on the later mesh had late errors, and none without a cause. |
+| `half-with-faults.toml`: 20 ms and no violation | [One run at e68bc4da](where-the-time-goes.md#the-other-workloads) had no violation, and its latest error came after 4.84 s. The wait is **missed,** at 1,540 ms. The table below is of an earlier mesh. |
 | Twice the capacity; one scheduler; reserved CPU; the watchdog's abort | **Missed.** In [surges of 20 s](twice-the-capacity.md) no node was lost and the pace was 0.86 and 0.89, but streams stood still for 6 and 26 s. A scheduler measured worse, and was not kept. The units have a weight and heartbeats a priority, whose gain is not measured. The abort is not explained. |
 | At most 5 late or needless errors in 100,000 seeds | **Missed:** [15 of 30,000](the-long-checks-of-0.2.0.md) by default, 24 of 15,000 under a long `give-up`, and 1 of 30,000 stories. No byte was lost, repeated or misrouted. One seed read out of order across sharers. |
 | The peak on 32 machines through two faults | **Not run,** since it waits for the campaign on one machine. A machine that lost 60% of its CPU for 10 s [was deaf for 337 s](a-slow-machine-is-held-down.md), and 73,414 living nodes were given up. Two such machines now cost 0 in one run and 147 in another. That cure acts only above 64 nodes, as it broke three small scenarios. [Of three runs with no fault](where-the-time-goes-on-real-machines.md), none gave a node up, but **two broke promises** as their streams closed. |
@@ -54,19 +54,19 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 | 1.2 times the floor's cores; 10 GiB; open in 20 s | **All missed:** 26.1 cores, where the floor took 14 to 15.5 in turn; 16.9 GiB; 29 to 32 s. |
 | The prototype's eight changes | [Seven are kept](cheaper-turns.md), with AWS-LC as the one library. One cost throughput. |
 | A build with a profile | `scripts/build-release`. It has been timed with thin LTO, and not with its default of full LTO. |
-| Half the first version's wait for `tessel-half.toml` and `pipelines.toml` | Not run in turn. The half waited 1.16 ms in one run of 10 s, where the first version had 2.4 to 2.7 on another host. |
+| Half the first version's wait for `tessel-half.toml` and `pipelines.toml` | **Missed** by the pipelines, at 1.49 ms against 1.84, in one run each without a profile. The half waited 1.71 ms, and the first version did not end in the time that it was given. |
 | A freeze in 2.2 round trips, a move in 3.5, a shared write in 2.5 | **Two missed:** [2.4, 3.5 and 2.9](the-cost-of-the-core.md), for a fifth of `tessel-tenth.toml` in one run at f63de307. |
 | A node's cost within 1.3 times from 200 to 2,000 nodes | CPU 0.87. Memory **missed,** at 1.6. |
 | No group over 3 times a real network's p99 | **Missed.** In [the one clean run](where-the-time-goes-on-real-machines.md), five groups had 0.8 to 2.1, `queues` 4.1, and `build` fell behind. |
 | Crowds | A write to a reader with 650 writers takes a third of the instructions, and a move of a server with 2,000 sockets a fifth fewer. No gain in a wait was shown. |
 | Idle wake-ups and memory | The heartbeat thread wakes 6.6 times a second, against 17.8. A resting peer takes about 105 bytes of the mesh. |
-| `rebalance.toml` and `storm.toml` | Not measured. |
+| `rebalance.toml` in 10 ms; `storm.toml` in 2 ms; a server with 2,000 sockets in 20 ms | **Missed:** 98 ms in the worst group, and 2.17 ms, in one run each. The server was not timed. |
 
 ## Real pipelines at bash's speed
 
 | target | result |
 | --- | --- |
-| Text tools within 1.2 times bash, and everyday pipelines within 1.1 | [The medians of three runs,](writes-by-the-ring.md) on a partly busy host: text tools 1.18, which just **meets** it (c7121f03: 11 to 12). **Missed** with 200 µs added, at 1.60, and by everyday pipelines, at 1.77. Writes by the ring took those from 2.02, and made text tools slower, from 1.06 and 1.35; the cure for that is not timed. Nothing was timed with moves. |
+| Text tools within 1.2 times bash, and everyday pipelines within 1.1 | [The medians of three runs,](writes-by-the-ring.md) on a partly busy host: text tools 1.18, which just **meets** it, though one run had 1.34 (c7121f03: 11 to 12). **Missed** with 200 µs added, at 1.60, and by everyday pipelines, at 1.77. Writes by the ring took those from 2.02, and made text tools slower, from 1.06 and 1.35; the cure for that is not timed. Nothing was timed with moves. |
 | The ring's oracle, on 10,000 walks | 1,250 walks, 1,000 kills and 158 walks with moves equal bash. It catches five planted bugs of five, one only after it was strengthened. |
 | An independent test of the ring | [No byte was lost or reordered.](stdios-ring.md#an-independent-test) It found a hang under a tight quota, whose fix nobody else has tested. The ring has run only on Linux 6.18 with glibc 2.36. |
 | A window that grows | [Built.](growing-windows.md) Its own gain is within the noise. |
