@@ -372,6 +372,33 @@ fn so_do_the_directories_on_the_way_to_a_declared_path() {
         .expect(125, &["could not use /srv/local"]);
 }
 
+/// First the directory is closed on the caller's machine, and then on the stage's.
+#[test]
+fn a_mask_opens_no_directory_that_is_closed_to_the_user() {
+    let machines = Machines::new();
+    machines.prefer("c");
+    let node = machines.list("nodes").into_iter().find(|it| it["name"] == "c").unwrap();
+    for enter in [String::new(), format!("nsenter -m -t {}", node["pid"])] {
+        let script = format!(
+            "cd /; unset OLDPWD; {enter} chmod 750 /srv; run 'cat $(echo atad/emas/vrs/ | rev)'
+            status=$?; {enter} chmod 755 /srv; ((status))"
+        );
+        assert_eq!(machines.script(&script).expect(0, &["Permission denied"]), "");
+    }
+}
+
+/// The caller has a disk over a closed home, and in that a folder of the home. Its own node has only the home.
+#[test]
+fn nor_does_a_callers_table_of_mounts() {
+    let machines = Machines::new();
+    let script = r#"mkdir -p /srv/local/home/notes /srv/spare; echo secret >/srv/local/home/notes/diary
+        chmod 700 /srv/local/home; export -f run
+        unshare --mount bash -ec 'mount -t tmpfs none /srv/spare; mkdir /srv/spare/notes
+            mount --bind /srv/local/home/notes /srv/spare/notes; mount --move /srv/spare /srv/local/home
+            echo /srv/local/home/notes/diary | run --nodes a "xargs cat"'; (($?))"#;
+    assert_eq!(machines.script(script).expect(0, &["Permission denied"]), "");
+}
+
 /// As between two hosts that share the directory.
 #[test]
 fn a_fifo_that_is_opened_both_ways_by_a_hidden_name_is_that_machines_own() {

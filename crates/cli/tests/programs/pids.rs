@@ -194,6 +194,25 @@ fn so_does_one_that_may_not_read_what_it_wants_of_a_living_process() {
     assert_eq!(ended.expect(125, &[&format!("process {pid}")]), "alive\n");
 }
 
+/// It asks as the preloaded library does, for a plain process and for another line's.
+#[test]
+fn the_directory_of_a_process_leads_nowhere_else_and_a_sandbox_gets_none() {
+    let rig = open_to_all();
+    let source = r#"int main(int count, char **words) {
+        if (count > 2 && (chroot(words[2]) || chdir("/"))) return 1;
+        int way = syscall(3, 0xd21f71c0, 0, atoi(words[1]));
+        if (way <= 0 || faccessat(way, "status", 0, 0)) return puts("nothing") < 0;
+        return puts(faccessat(way, "../../etc/passwd", 0, 0) ? "the process" : "all files") < 0; }"#;
+    compile_with(&rig, "climber", source, &["-static"]);
+    let mut holder = Job::start(as_nobody(&rig, "run").arg("echo $$; cat"));
+    for pid in [holder.read_line(), holder.child.id().to_string()] {
+        let line = format!("./climber {pid}; unshare -Ur ./climber {pid} /usr");
+        let ended = Job::start(as_nobody(&rig, "run").arg(line)).finish();
+        assert_eq!(ended.expect(0, &[]), "the process\nnothing\n");
+    }
+    holder.finish().expect(0, &[]);
+}
+
 /// Expected to fail: the kernel tells nobody of a lookup that fails in `/proc`.
 #[test]
 #[should_panic(expected = "driftline run: ")]

@@ -173,6 +173,13 @@ fn so_it_is_if_the_stage_is_killed_or_leaves_a_daemon() {
 }
 
 #[test]
+fn what_is_kept_is_its_users_alone_whatever_the_program_has_made_of_its_directory() {
+    let script = r"hidden 'echo one >$D/file; chown 7 $D; chmod 755 $D' 2>said
+        stat -c %a:%u $(kept); cat $(kept)/file; rm -r $(kept)";
+    assert_eq!(ends(&with_local_tmp(), script, 0, &[]), "700:0\none\n");
+}
+
+#[test]
 fn nothing_is_kept_where_a_stage_has_only_passed_through() {
     let rig = with_local_tmp();
     let mut job = rig.start("--tmp=own --churn 20", "hostname | tee /tmp/file; read; rm /tmp/file");

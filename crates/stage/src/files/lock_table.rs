@@ -35,6 +35,8 @@ pub(crate) struct NodesProc {
     directory: File,
     /// The name of the node's pid namespace.
     pub namespace: Option<PathBuf>,
+    /// The mount namespace that has it.
+    pub mounts: File,
     is_machines: bool,
     is_roots: bool,
 }
@@ -51,7 +53,8 @@ impl NodesProc {
     pub fn open() -> io::Result<Self> {
         let (namespace, is_roots) = (fs::read_link("/proc/self/ns/pid").ok(), geteuid().is_root());
         let is_machines = namespace.as_ref().is_some_and(|it| it == FIRST_PID_NAMESPACE);
-        Ok(Self { directory: File::open("/proc")?, namespace, is_machines, is_roots })
+        let (directory, mounts) = (File::open("/proc")?, File::open("/proc/self/ns/mnt")?);
+        Ok(Self { directory, namespace, mounts, is_machines, is_roots })
     }
 
     /// Whether it has every process of the machine, with their files.

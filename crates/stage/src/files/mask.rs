@@ -51,8 +51,15 @@ impl Mask {
         cell: &mut Cell,
         user: &User,
     ) -> io::Result<Option<Self>> {
+        // The paths come from the caller's word, and a mask has no modes that would stop anybody on the way.
+        let is_closed = |path: &Path| {
+            let mut described = plan.callers_directories.iter();
+            described.any(|(way, it)| way == path && !it.may_be_entered())
+        };
         let find = |(path, access): (PathBuf, _)| {
-            let original = mounts::find(&path).ok()?;
+            let mut ways = path.ancestors().skip(1);
+            ways.all(|it| sight.access(it) != Access::Masked || !is_closed(it)).then_some(())?;
+            let original = user.with_file_rights(|| mounts::find(&path)).ok()?;
             let is_directory = FileType::from_raw_mode(fstat(&original).ok()?.st_mode).is_dir();
             let kind = if is_directory { libc::S_IFDIR } else { libc::S_IFREG };
             Some(Region { path, access, original, kind })
@@ -81,7 +88,10 @@ impl Mask {
         for region in regions {
             trees.push(if region.access == Access::Masked {
                 let (device, root) = mount_fuse(region.kind)?;
-                outlines.push((device, outline(region, regions, sight, plan, user)));
+                outlines.push((
+                    device,
+                    user.with_file_rights(|| outline(region, regions, sight, plan)),
+                ));
                 root
             } else {
                 mounts::clone_tree(&region.original)?
@@ -102,7 +112,7 @@ impl Mask {
         // What follows waits for the server, and must fail if that dies.
         drop(outlines);
         for (region, tree) in regions.iter().zip(&trees) {
-            mounts::attach(tree, &region.path)?;
+            user.with_file_rights(|| mounts::attach(tree, &region.path))?;
             if region.path.parent().is_none() {
                 fchdir(tree).and_then(|()| chroot("."))?;
             }
@@ -129,7 +139,7 @@ impl Mask {
 /// as `/bin` and `/var/run` do. Also the directories that the caller has described, with nothing else in them.
 ///
 /// Any other way is shown as the node has it. The caller lacks it, or it leads to a path that only this node declares.
-fn outline(top: &Region, regions: &[Region], sight: &Sight, plan: &Plan, user: &User) -> Outline {
+fn outline(top: &Region, regions: &[Region], sight: &Sight, plan: &Plan) -> Outline {
     let below = || regions.iter().filter(|it| it.path.starts_with(&top.path));
     let ways = below().flat_map(|it| it.path.ancestors().skip(1));
     let ways = BTreeSet::from_iter(ways.filter(|it| it.starts_with(&top.path)));
@@ -145,14 +155,18 @@ fn outline(top: &Region, regions: &[Region], sight: &Sight, plan: &Plan, user: &
     let described = plan.callers_directories.iter().map(|(path, it)| (Path::new(path), *it));
     let mut shown = BTreeMap::from_iter(described.filter(|it| it.0.starts_with(&top.path)));
     let undescribed = Vec::from_iter(ways.iter().filter(|it| !shown.contains_key(*it)));
-    user.with_file_rights(|| {
-        shown.extend(undescribed.into_iter().filter_map(|&it| Some((it, Directory::at(it)?))));
-    });
+    shown.extend(undescribed.into_iter().filter_map(|&it| Some((it, Directory::at(it)?))));
     // Of two entries for one path, the later counts.
     let hidden = below().map(|it| (it.path.clone(), Entry::Hidden(it.kind)));
     let hidden = hidden.chain(ways.iter().map(|it| (it.into(), Entry::Hidden(libc::S_IFDIR))));
     let shown = shown.into_iter().map(|(path, it)| (path.into(), Entry::Directory(it)));
     Outline::new(hidden.chain(shown).chain(links.filter_map(|it| link(it.path()))))
+}
+
+impl Directory {
+    fn may_be_entered(&self) -> bool {
+        self.access & libc::X_OK as u32 != 0
+    }
 }
 
 fn explain(error: io::Error) -> String {

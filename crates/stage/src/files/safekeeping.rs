@@ -6,7 +6,7 @@
 use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{self, Read};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -28,6 +28,7 @@ use crate::{Paths, Plan};
 
 /// Starts the name of a directory that has what a stage has left.
 const KEPT_PREFIX: &str = "left-by-a-stage.";
+const PRIVATE: u32 = 0o700;
 
 /// A file by which the node says whether the stage has ended here, and has not moved on with its files. No message
 /// could, since the warden dies the moment that the leash is let go. After that one byte it has a [`Safekeeping`].
@@ -121,6 +122,10 @@ impl Safekeeping {
         let places = TEMPORARY_PLACES.into_iter().filter(has_room);
         let kept = (places.map(|it| Path::new(it).join(&name)).find(|it| make_private(it)))
             .ok_or_else(|| io::Error::other("none of /var/tmp, /tmp and /dev/shm has room"))?;
+        // The copy gets the owner and the mode of the top. The program may have changed those, and other users
+        // can reach the copy. This mode also turns an access control list off.
+        chown(top, Some(kept.metadata()?.uid()), None)?;
+        fs::set_permissions(top, Permissions::from_mode(PRIVATE))?;
         let mut copy = Command::new("cp");
         copy.args(["--archive", "--no-target-directory"]).args([top, &kept]);
         Ok(Some((kept, copy)))
@@ -183,7 +188,7 @@ impl Warden {
 }
 
 fn make_private(directory: &Path) -> bool {
-    DirBuilder::new().mode(0o700).create(directory).is_ok()
+    DirBuilder::new().mode(PRIVATE).create(directory).is_ok()
 }
 
 /// To its owner. A link always is.

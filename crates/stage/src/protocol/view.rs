@@ -66,7 +66,9 @@ impl View {
     /// The only paths at which `agrees_with` can differ from what it says of their parents.
     pub(crate) fn borders<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Path> {
         let points = self.mounts.keys().chain(other.mounts.keys()).map(Path::new);
-        points.filter(|_| self.kernel == other.kernel)
+        // The table is a client's word, and with `..` a path would be judged as one place and found at another.
+        let is_plain = |it: &Path| it.is_absolute() && it.iter().all(|name| name != "..");
+        points.filter(move |it| self.kernel == other.kernel && is_plain(it))
     }
 
     fn locate(&self, path: &Path) -> Option<(&str, PathBuf)> {

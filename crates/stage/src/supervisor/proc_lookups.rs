@@ -10,16 +10,24 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use rustix::fs::{Mode, OFlags, PROC_SUPER_MAGIC, ResolveFlags, fstatfs, open, openat2};
+use driftline_twin::trace::Thread;
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, PROC_SUPER_MAGIC, ResolveFlags, StatxFlags};
+use rustix::fs::{fstatfs, major, minor, open, openat, openat2, stat, statx};
 use rustix::io::Errno;
+use rustix::process::geteuid;
 
 use super::Warden;
 use super::filter::{Call, Listener, Rule, When};
 use super::pids::{Holder, Judgement, check_may_signal};
 use super::preload::layout::{PROC_DENIED, PROC_DESCRIPTOR, PROC_LIST};
+use crate::files::lock_table::NodesProc;
+use crate::files::mounts;
 use crate::protocol::leash::FromWarden;
 
 pub(super) const RULE: Rule = (libc::SYS_close, When::Is(0, PROC_DESCRIPTOR));
+
+/// The kernel passes on no descriptor that is only a path.
+const OPEN: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 
 /// The options of `ps` whose next word may be a number that is no pid.
 const PS_SHORT_OPTIONS: &str = "CGgsStUuOok";
@@ -47,8 +55,10 @@ impl Warden {
         let pid = i32::try_from(number).unwrap_or(i32::MAX);
         let is_found = match self.judge_pid(pid, call) {
             Judgement::AsTheKernelSays => return answer(Err(Errno::NOENT.into())),
+            _ if !has_proc(call.thread) => return answer(Err(Errno::NOENT.into())),
             Judgement::Lives(holder) => {
-                let directory = (question != PROC_DENIED).then(|| directory_of(&holder, pid, call));
+                let directory = (question != PROC_DENIED)
+                    .then(|| directory_of(&holder, pid, call, &self.nodes_proc));
                 match directory.map(|it| calls.give(call, &it?)) {
                     Some(Ok(descriptor)) => return answer(Ok(descriptor)),
                     // It has just ended or moved.
@@ -83,24 +93,48 @@ impl Warden {
     }
 }
 
-/// A stage's process is taken from that stage's `/proc`, where its files have the pid that was asked for. The way up
-/// from there leads to that stage's files, so only its own user gets it.
-fn directory_of(holder: &Holder, pid: i32, call: &Call) -> io::Result<OwnedFd> {
-    // The kernel passes on no descriptor that is only a path.
-    let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
-    let root =
-        holder.is_of_stage.then(|| open(holder.directory.join("root"), flags, Mode::empty()));
+/// Whether the thread has its stage's `/proc`. One that is shut in a sandbox without that would find no process under
+/// a shell either. Its table has only the mounts below its root.
+fn has_proc(thread: Thread) -> bool {
+    let Ok(ours) = stat("/proc") else { return false };
+    let whole = [&*format!("{}:{}", major(ours.st_dev), minor(ours.st_dev)), "/"].map(String::from);
+    thread.text("mountinfo").lines().any(|it| it.split(' ').skip(2).take(2).eq(&whole))
+}
+
+/// A stage's process is taken from that stage's `/proc`, where its files have the pid that was asked for. Only its own
+/// user gets that.
+fn directory_of(holder: &Holder, pid: i32, call: &Call, proc: &NodesProc) -> io::Result<OwnedFd> {
+    let root = holder.is_of_stage.then(|| open(holder.directory.join("root"), OPEN, Mode::empty()));
     // A process that has ended, and has yet to be reaped, has no root.
     let root = match root {
         None | Some(Err(Errno::NOENT)) => {
-            return Ok(open(&holder.directory, flags, Mode::empty())?);
+            return confine(open(&holder.directory, OPEN, Mode::empty())?, &proc.mounts, call);
         }
         Some(root) => root?,
     };
     check_may_signal(&call.thread.text("status"), &holder.status)?;
     let path = Path::new("proc").join(pid.to_string());
-    let found = openat2(root, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS)?;
-    if fstatfs(&found)?.f_type == PROC_SUPER_MAGIC { Ok(found) } else { Err(Errno::ACCESS.into()) }
+    let found = openat2(root, path, OPEN, Mode::empty(), ResolveFlags::NO_SYMLINKS)?;
+    if fstatfs(&found)?.f_type != PROC_SUPER_MAGIC {
+        return Err(Errno::ACCESS.into());
+    }
+    confine(found, &File::open(holder.directory.join("ns/mnt"))?, call)
+}
+
+/// The way up from a directory of that namespace leads to all of its files, and so round a sandbox or a mask.
+///
+/// A node that is not root cannot cut that way. Its stages have its own user's rights, so it refuses only a sandbox.
+fn confine(directory: OwnedFd, namespace: &File, call: &Call) -> io::Result<OwnedFd> {
+    if geteuid().is_root() {
+        let tree = mounts::clone_foreign_tree(&directory, namespace)?;
+        return Ok(openat(tree, ".", OPEN, Mode::empty())?);
+    }
+    let root = |path: &str| {
+        let found = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID);
+        found.map(|it| (it.stx_mnt_id, it.stx_ino))
+    };
+    let is_free = root(&format!("/proc/{}/root", call.thread.0))? == root("/")?;
+    is_free.then_some(directory).ok_or(Errno::ACCESS.into())
 }
 
 /// A list of numbers is one of pids, unless it is the value of another option.
