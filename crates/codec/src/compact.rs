@@ -44,6 +44,11 @@ pub fn read<'a, T: Deserialize<'a>>(
     version.ok_or(postcard::Error::DeserializeBadEnum)?.scope(|| T::deserialize(variant))
 }
 
+/// The number of the variant that `bytes` begin with, and as much of its fields as they hold.
+pub fn split_variant(bytes: &[u8]) -> Option<(u8, &[u8])> {
+    bytes.split_first().map(|(first, fields)| (first & VARIANT_MASK, fields))
+}
+
 #[inline]
 fn mark(version: Version) -> u8 {
     version.number().wrapping_sub(FIRST as u8) << VARIANT_BITS

@@ -38,6 +38,7 @@ crate::tests! {
     #[timed] a_cut_of_data_alone_fails_an_idle_stream_too,
     #[timed] two_nodes_go_on_when_all_others_die,
     #[timed] a_small_write_passes_a_large_one_on_a_narrow_link,
+    slow_peers_hold_up_no_large_write_of_a_healthy_one,
     loss_and_a_long_round_trip_only_delay,
     starved_nodes_make_links_and_lose_nothing,
     #[timed] a_filter_on_tcp_or_a_wrong_mtu_needs_no_detour,
@@ -428,6 +429,26 @@ fn a_small_write_passes_a_large_one_on_a_narrow_link() {
     waits.sort();
     eprintln!("beside a large write, small ones took {waits:?}");
     assert!(waits[4] < Duration::from_secs(1) && links(&rig, 0).queued_bytes > 1 << 20);
+}
+
+/// The slow peers' frames are more than the receiver has room for, and the first is whole after some minutes.
+fn slow_peers_hold_up_no_large_write_of_a_healthy_one() {
+    const SLOW: std::ops::Range<usize> = 2..5;
+    let rig = start(SLOW.end);
+    let healthy = Pair::between(&rig, 1, 0);
+    let uploads = Vec::from_iter(SLOW.flat_map(|it| [it; 6]).map(|it| Pair::between(&rig, it, 0)));
+    for node in SLOW {
+        rig.0.impair(node, Impairment { mbit_s: Some(1.0), ..Impairment::default() }).unwrap();
+    }
+    uploads.iter().for_each(|it| it.0[0].1.write_ahead(pattern(DATA_BYTES_MAX)).unwrap());
+    let has_all_queued = |node| links(&rig, node).queued_bytes >= 6 * DATA_BYTES_MAX as u64;
+    eventually("the uploads", || SLOW.into_iter().all(has_all_queued).then_some(()));
+    thread::sleep(Duration::from_secs(2));
+    healthy.exchange(200_000);
+    healthy.exchange(DATA_BYTES_MAX);
+    assert!(SLOW.into_iter().all(has_all_queued), "it has waited for an upload");
+    // Their ends would wait for the uploads as they close.
+    SLOW.for_each(|node| rig.0.kill(node));
 }
 
 fn loss_and_a_long_round_trip_only_delay() {

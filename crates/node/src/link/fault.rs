@@ -36,7 +36,7 @@ pub(crate) enum Fault {
     RelayFull,
     #[error("it asked to be put through to a node that is not in the roster")]
     NoSuchTarget,
-    #[error("it is overdue halfway through a huge frame, and others wait for the room")]
+    #[error("it is silent or slow halfway through a huge frame, and others wait for the room")]
     InTheWay,
 }
 
