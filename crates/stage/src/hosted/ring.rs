@@ -71,8 +71,8 @@ struct Live {
     cost_left: u64,
     /// `ample` has ended since the last real write.
     is_ample: bool,
-    /// Each waits until so much is done.
-    barriers: Vec<(Caller, Barrier, u64)>,
+    /// Each waits until so much of standard output's ring is done. The first `answer_barriers` sets that count.
+    barriers: Vec<(Caller, Barrier, Option<u64>)>,
     /// No ring is attached from the start of a move until that is called off.
     is_moving: bool,
     /// When the last batch was sent and its size, if a write waits for that.
@@ -161,8 +161,7 @@ impl Ring {
         {
             self.detach();
         }
-        let end = self.look();
-        self.live.barriers.push((caller, kind, end));
+        self.live.barriers.push((caller, kind, None));
     }
 
     /// A close waits on, since it is also how a killed process waits.
@@ -316,11 +315,16 @@ impl Ring {
     }
 
     /// A thread cannot be held inside a close, so a move lets those go. Their blocks travel with the stage.
-    pub fn answer_barriers(&mut self, turn: &Turn, fuse: &Fuse) -> io::Result<()> {
-        let done = self.done();
-        let is_over = |(caller, kind, end): &mut (Caller, Barrier, u64)| {
+    /// The counts are those of standard output's ring, whichever output this is.
+    pub fn answer_barriers(
+        &mut self,
+        turn: &Turn,
+        fuse: &Fuse,
+        (taken, done): (u64, u64),
+    ) -> io::Result<()> {
+        let is_over = |(caller, kind, end): &mut (Caller, Barrier, Option<u64>)| {
             let is_programs = caller.thread != 0 && Some(caller.thread) != turn.warden;
-            *end <= done || *kind == Barrier::Close && (turn.frozen || !is_programs)
+            *end.get_or_insert(taken) <= done || *kind == Barrier::Close && (turn.frozen || !is_programs)
         };
         for (caller, kind, _) in self.live.barriers.extract_if(.., is_over) {
             match kind {
