@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 /// This release's own. `cargo xtask protocol` raises it when a type that travels has changed. A change to
 /// framing that is written by hand, or to what a value means, needs a new one too.
-pub const PROTOCOL_VERSION: u32 = 50;
+pub const PROTOCOL_VERSION: u32 = 51;
 /// The first version whose values name it. No release reads an earlier one.
-pub(crate) const FIRST: u32 = PROTOCOL_VERSION;
+pub(crate) const FIRST: u32 = 50;
 
 /// The program reads its version from here, so that `scripts/test-upgrade` can make a copy of the binary
 /// pass for the next release without a second build.
