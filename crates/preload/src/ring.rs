@@ -24,9 +24,10 @@ const PROVED_VERSIONS: core::ops::RangeInclusive<&[u8]> = b"2.31"..=b"2.41";
 
 pub const STDOUT: i32 = 1;
 const IOCTL: usize = 16;
+const CLOSE_CALL: usize = 3;
 const MMAP: usize = 9;
 const MADVISE: usize = 28;
-const SHARED_FIXED: usize = 0x31;
+const SHARED_FIXED: usize = 0x11;
 const PRIVATE: usize = 0x22;
 const PRIVATE_FIXED: usize = 0x32;
 const WIPE_ON_FORK: usize = 18;
@@ -370,20 +371,26 @@ impl Own {
     fn ask_for_ring(&self, kind: Kind) {
         put_off();
         // SAFETY: the area is ours.
-        let map = |flags| unsafe {
-            system::call(MMAP, [self.ring(), AREA_BYTES, READ_AND_WRITE, flags, usize::MAX, 0]) > 0
+        let map = |flags, file| unsafe {
+            system::call(MMAP, [self.ring(), AREA_BYTES, READ_AND_WRITE, flags, file, 0]) > 0
         };
         if !may_have_ring(kind) {
             return;
         }
         let device = Statx::cached(STDOUT).device();
-        let is_asked = map(SHARED_FIXED) && {
-            self.head().mark.0.store(MARK, Relaxed);
-            ask_warden(DESCRIPTOR, [self.ring(), device as usize, 0]) == 0
-        };
+        // A handler that never returns would leave the program with a descriptor that it does not know.
+        let is_mapped = strict_writes::without_signals(|| {
+            usize::try_from(ask_warden(DESCRIPTOR, [MAKE, 0, 0])).is_ok_and(|file| {
+                let is_mapped = map(SHARED_FIXED, file);
+                // SAFETY: the descriptor is ours.
+                unsafe { system::call(CLOSE_CALL, [file]) };
+                is_mapped
+            })
+        });
+        let is_asked = is_mapped && ask_warden(DESCRIPTOR, [HAND_OVER, device as usize, 0]) == 0;
         self.device.store(if is_asked { device } else { 0 }, Relaxed);
         if !is_asked {
-            map(PRIVATE_FIXED);
+            map(PRIVATE_FIXED, usize::MAX);
         }
     }
 

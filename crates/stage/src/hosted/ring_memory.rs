@@ -34,7 +34,7 @@ struct Area {
 
 impl Area {
     fn head(&self) -> &Head {
-        // SAFETY: the memory cannot shrink, and any bits are a `Head`.
+        // SAFETY: the warden has sealed the memory against shrinking, and any bits are a `Head`.
         unsafe { &*self.map.as_ptr().cast() }
     }
 

@@ -211,7 +211,9 @@ impl Warden {
             {
                 owners.answer(&call, &calls, &self.user);
             }
-            Some(call) if rings::includes(&call) => calls.answer(&call, self.on_ring_call(&call)?),
+            Some(call) if rings::includes(&call) => {
+                calls.answer_with(call.id, self.on_ring_call(&call, &calls)?)
+            }
             Some(call) if hosts::includes(&call) => {
                 self.follow_hosts(true);
                 calls.answer(&call, Some(Ok(())));

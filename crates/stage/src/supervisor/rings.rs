@@ -1,17 +1,19 @@
-//! The warden's part in stdio's ring (`hosted/ring.rs`). It hands the node a process's memory, takes that away for
-//! a move, and tells the library when its process enters a sandbox.
+//! The warden's part in stdio's ring (`hosted/ring.rs`). It makes the memory that a process shares with the node, takes
+//! that away for a move, and tells the library when its process enters a sandbox.
 
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 
 use driftline_twin::trace::Thread;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, statx};
+use rustix::fs::{
+    AtFlags, CWD, MemfdFlags, SealFlags, StatxFlags, fcntl_add_seals, memfd_create, statx,
+};
 use rustix::io::Errno;
 
-use super::filter::{self, Call, Rule, When};
-use super::preload::layout::ring::{AREA_BYTES, CONFINED_MARK, DESCRIPTOR, MARK};
+use super::filter::{self, Call, Listener, Rule, When};
+use super::preload::layout::ring::{AREA_BYTES, CONFINED_MARK, DESCRIPTOR, HAND_OVER, MAKE};
 use super::{Warden, preload};
 use crate::moving::mapping::Mapping;
 use crate::protocol::leash::FromWarden;
@@ -22,8 +24,7 @@ pub(super) const RULES: [Rule; 3] = [
     (libc::SYS_seccomp, When::Is(0, libc::SECCOMP_SET_MODE_FILTER)),
     (libc::SYS_prctl, When::Is(0, libc::PR_SET_SECCOMP as u32)),
 ];
-/// What the kernel calls shared memory without a file. Unlike a `memfd`, no user can open that, and so none can shrink it.
-const NAME: &str = "/dev/zero";
+const NAME: &str = "driftline-ring";
 /// The library's data is far smaller.
 const DATA_BYTES_MAX: u64 = 1 << 20;
 
@@ -33,11 +34,13 @@ pub(crate) struct Rings {
     may_exist: bool,
     /// None is given until this attempt to move has been called off.
     closed_for: u64,
+    /// The memory that was made last, until its thread has mapped it. The node maps none but this.
+    made: Option<(Thread, OwnedFd)>,
 }
 
 impl Rings {
     pub fn new(plan: &Plan) -> Self {
-        Self { allowed: plan.ring, may_exist: false, closed_for: 0 }
+        Self { allowed: plan.ring, may_exist: false, closed_for: 0, made: None }
     }
 }
 
@@ -47,9 +50,13 @@ pub(super) fn includes(call: &Call) -> bool {
 }
 
 impl Warden {
-    /// Returns the answer, as `Listener::answer` takes it.
-    pub(super) fn on_ring_call(&mut self, call: &Call) -> io::Result<Option<io::Result<()>>> {
-        let ([_, address, device, is_for_writes, ..], thread) = (call.arguments, call.thread);
+    /// Returns the answer, as `Listener::answer_with` takes it.
+    pub(super) fn on_ring_call(
+        &mut self,
+        call: &Call,
+        calls: &Listener,
+    ) -> io::Result<Option<io::Result<i64>>> {
+        let ([_, request, device, is_for_writes, ..], thread) = (call.arguments, call.thread);
         let refuse = |error: Errno| Ok(Some(Err(error.into())));
         if call.number != libc::SYS_close {
             mark_confined(thread);
@@ -65,12 +72,22 @@ impl Warden {
             return refuse(Errno::AGAIN);
         }
         self.rings.may_exist = true;
-        if address != 0 {
-            let memory = open(thread, address).filter(|_| self.has_stdout(thread, device));
-            let Some(memory) = memory else { return refuse(Errno::AGAIN) };
-            self.leash.send_now(&FromWarden::Ring { thread: thread.0 }, &[memory.as_fd()])?;
+        match request as usize {
+            0 => Ok(Some(Ok(0))),
+            MAKE => Ok(Some(make_memory().and_then(|memory| {
+                let number = calls.give(call, &memory)?;
+                self.rings.made = Some((thread, memory));
+                Ok(number.into())
+            }))),
+            HAND_OVER
+                if let Some((_, memory)) = self.rings.made.take_if(|it| it.0 == thread)
+                    && self.has_stdout(thread, device) =>
+            {
+                self.leash.send_now(&FromWarden::Ring { thread: thread.0 }, &[memory.as_fd()])?;
+                Ok(Some(Ok(0)))
+            }
+            _ => refuse(Errno::AGAIN),
         }
-        Ok(Some(Ok(())))
     }
 
     /// Whether the thread's descriptor 1 is the stage's standard output, and is on this device.
@@ -116,8 +133,7 @@ impl Warden {
             let is_ring = |it: &Mapping| {
                 it.is_shared()
                     && it.range.end - it.range.start == AREA_BYTES as u64
-                    && it.path == NAME
-                    && process.words(it.range.start) == Some([MARK])
+                    && it.path.as_os_str() == &*format!("/memfd:{NAME}")
             };
             rings
                 .extend(Mapping::all_in(&maps).filter(is_ring).map(|it| (process, it.range.start)));
@@ -126,16 +142,12 @@ impl Warden {
     }
 }
 
-fn open(thread: Thread, address: u64) -> Option<OwnedFd> {
-    let end = address.checked_add(AREA_BYTES as u64)?;
-    let link = format!("/proc/{}/map_files/{address:x}-{end:x}", thread.0);
-    // To open anything else could have an effect, or wait.
-    let found = rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-    let own = format!("/proc/self/fd/{}", found.as_raw_fd());
-    (*fs::read_link(&own).ok()?.as_os_str() == *format!("{NAME} (deleted)")).then_some(())?;
-    let file = File::options().read(true).write(true).open(own).ok()?;
-    rustix::fs::fcntl_get_seals(&file).ok()?;
-    (file.metadata().ok()?.len() == AREA_BYTES as u64).then(|| file.into())
+/// The daemon would die of `SIGBUS` if the program could shrink it.
+fn make_memory() -> io::Result<OwnedFd> {
+    let memory = File::from(memfd_create(NAME, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?);
+    memory.set_len(AREA_BYTES as u64)?;
+    fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+    Ok(memory.into())
 }
 
 /// The file `mem` stays with the memory that it was opened for, so a program that another thread begins meanwhile is safe.
