@@ -19,7 +19,7 @@ type Case<'a> = (&'a str, &'a str);
 const WALKS: [Case; 4] = [
     ("./walk $SEED $STEPS $PACE 2>&1 | cat", "{}"),
     ("./walk $SEED $STEPS $PACE | cat", "{}"),
-    ("./walk $SEED $STEPS $PACE", "{} >>out 2>&1; cat out"),
+    ("./walk $SEED $STEPS $PACE", "TO_FILE=1 {} >>out 2>&1; cat out"),
     ("./walk $SEED $STEPS $PACE", "{} 2>&1"),
 ];
 /// It reads nothing until the writer's side has made the file `done`.
@@ -73,7 +73,7 @@ fn exists(rig: &Rig, name: &str) -> bool {
 }
 
 fn clean(rig: &Rig) {
-    for name in ["side", "out", "done", "ring", "ready", "go", "printed", "returned"] {
+    for name in ["side", "out", "done", "ring", "ready", "go", "printed", "returned", "written"] {
         fs::remove_file(rig.path().join(name)).ok();
     }
 }
@@ -177,6 +177,11 @@ fn and_so_do_walks_that_move_by_twins() {
 #[test]
 fn and_walks_without_threads_whose_writes_all_may_go_by_a_ring() {
     walk_while_moving(Rig::new(), "-DALONE", seeds(300..305));
+}
+
+#[test]
+fn and_walks_with_a_timer_and_redirections_between_a_move_and_a_flush() {
+    walk_while_moving(Rig::new(), "-DTIMED", seeds(400..404));
 }
 
 #[test]
@@ -472,4 +477,68 @@ fn a_program_that_spoils_its_ring_harms_only_its_own_output() {
     let rig = prepared(Rig::new());
     let ours = under_run(&rig, "", ("./cases scribbler | wc -c", "{}"));
     assert_eq!(ours.status, Some(0), "{}", text(&ours.stderr));
+}
+
+#[test]
+fn nor_can_it_shrink_the_memory_that_its_node_has_mapped() {
+    let rig = prepared(Rig::new());
+    let ours = under_run(&rig, "", ("./cases shrinker | cat", "{}"));
+    assert_eq!(text(&ours.stderr), "1 0 Operation not permitted\n");
+    assert_eq!((ours.status, &*text(&ours.stdout)), (Some(0), "end\n"));
+}
+
+#[test]
+fn a_flush_after_a_move_returns_whichever_stream_descriptor_1_has_become() {
+    let rig = prepared(Rig::new());
+    for number in [2, 5] {
+        clean(&rig);
+        let line = format!("./cases diverted {number} | wc -c");
+        let caller = "{} 5< <(:)";
+        let ours = thread::scope(|scope| {
+            let running = scope.spawn(|| under_run(&rig, "", (&line, caller)));
+            eventually("it has printed", || exists(&rig, "ready"));
+            rig.ok(&rig.move_command("./cases"));
+            rig.write("go", "");
+            running.join().unwrap()
+        });
+        assert!(exists(&rig, "ring"));
+        assert_eq!(ours.status, Some(0), "{number}: {}", text(&ours.stderr));
+        let (bytes, blocks) = (text(&ours.stdout).trim().parse(), number_in(&rig, "blocks"));
+        // It drops the block that stdio may still hold.
+        assert!([blocks, blocks - 1].map(|it| Ok(it * BLOCK_BYTES)).contains(&bytes), "{bytes:?}");
+    }
+}
+
+#[test]
+fn no_signal_fails_a_write_to_the_callers_file() {
+    let rig = prepared(Rig::new());
+    let ours = under_run(&rig, "", ("./cases bursts", "{} >out; wc -c <out"));
+    assert_eq!(text(&ours.stderr), "");
+    assert_eq!(text(&ours.stdout), format!("{}\n", 4 * 4000 * BLOCK_BYTES));
+}
+
+#[test]
+fn the_thread_sanitizer_sees_none_of_the_librarys_copies() {
+    let rig = prepared(Rig::new());
+    compile(&rig, "-fsanitize=thread -o sanitized cases.c");
+    assert_as_under_bash(&rig, ("setarch -R ./sanitized threads | wc -l", "{}"));
+}
+
+#[test]
+fn an_input_says_that_bytes_wait_for_as_long_as_any_do() {
+    let rig = prepared(Rig::new());
+    let caller = "{} 5< <(seq 9000; exec >&-; : >written)";
+    for flags in ["", "--churn 20"] {
+        let case = ("./cases unread /dev/fd/5", caller);
+        assert_same(case, &under_run(&rig, flags, case), &under_bash(&rig, case));
+    }
+}
+
+/// Expected to fail: the kernel answers for a FUSE file by itself, and only the preloaded library corrects that.
+#[test]
+#[should_panic(expected = "differs")]
+fn so_it_does_to_a_program_without_the_library() {
+    let rig = prepared(Rig::new());
+    let caller = "{} 5< <(seq 9000; exec >&-; : >written)";
+    assert_as_under_bash(&rig, ("env -i ./cases unread /dev/fd/5", caller));
 }

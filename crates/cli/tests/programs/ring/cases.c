@@ -8,12 +8,15 @@
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
+#include <stdio_ext.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -227,13 +230,42 @@ int main(int count, char **words) {
     CASE("first") for (int i = 0; i < 100; i++) { while (unlink("go")) usleep(20); write(2, "first", 5), touch("ready"); }
     CASE("second") for (int i = 0; i < 100; i++) { for (int j = 0; j < 16; j++) put(); touch("go"); while (unlink("ready")) usleep(20); }
     CASE("careless") { for (int i = atoi(words[2]); i--;) put(); }
+    CASE("diverted") {
+        // Its blocks have not been waited for when it moves, and descriptor 1 is another stream by its next flush.
+        if (find_ring(500)) touch("ring");
+        dprintf(creat("blocks", 0600), "%ld", blocks), touch("ready"), await("go");
+        __fpurge(stdout), dup2(atoi(words[2]), 1), fflush(stdout);
+    }
+    CASE("bursts") {
+        // The stream's window shrinks in each pause.
+        sigaction(SIGALRM, &(struct sigaction){.sa_handler = nothing}, 0), ualarm(500, 500);
+        for (int burst = 0; burst < 4; burst++) {
+            for (struct timespec left = {2, 200000000}; burst && nanosleep(&left, &left);) {}
+            for (int i = 0; i < 4000; i++) if (!put() || ferror(stdout)) complain();
+        }
+    }
+    CASE("shrinker") {
+        // It asks for a ring as the library does, and tries to take the memory from under the node.
+        struct stat out;
+        int file = raw(SYS_close, 0xd21f71c1, 1, 0);
+        raw(SYS_fstat, 1, (long)&out, 0);
+        long refusal = raw(SYS_close, 0xd21f71c1, 2, (long)major(out.st_dev) << 32 | minor(out.st_dev));
+        fprintf(stderr, "%d %ld %s\n", file > 2, refusal, ftruncate(file, 0) ? strerror(errno) : "shrunk");
+        write(1, "end\n", 4);
+    }
+    CASE("unread") {
+        // It waits for its input's writer to go, and then reads for as long as bytes are said to wait.
+        int file = count > 2 ? open(words[2], O_RDONLY) : 0, waiting, total = 0;
+        for (await("written"); !ioctl(file, FIONREAD, &waiting) && waiting; usleep(2000)) total += read(file, block, 100);
+        printf("%d\n", total);
+    }
     CASE("scribbler") {
         // It spoils the head of its own ring. The node must live, and the stream must end.
         char line[300];
         unsigned long *head = 0;
         find_ring(500);
         for (FILE *maps = fopen("/proc/self/maps", "r"); fgets(line, sizeof line, maps);)
-            if (strstr(line, "/dev/zero")) head = (void *)strtoul(line, 0, 16);
+            if (strstr(line, "driftline-ring")) head = (void *)strtoul(line, 0, 16);
         for (int i = 0; head && i < 1000; i++) head[random() % 5 * 8] = (unsigned long)random() << random() % 40, usleep(50), i % 8 || write(1, "x", 1);
         raw(SYS_exit_group, !head, 0, 0);
     }

@@ -19,6 +19,29 @@
 #define pthread_join(thread, result) 0
 #endif
 
+#ifdef TIMED
+// A timer's handler cuts in all the time. As that may shorten a write to a pipe, each is finished here.
+static void tick(int signal) {}
+static void write_all(int file, char *from, long size) {
+    for (long count; size && (count = write(file, from, size)) > 0; size -= count) from += count;
+}
+static void writev_all(int file, struct iovec *two, int length) {
+    long count = writev(file, two, length);
+    for (int i = 0; count >= 0 && i < length; i++) {
+        long done = count < two[i].iov_len ? count : two[i].iov_len;
+        write_all(file, two[i].iov_base + done, two[i].iov_len - done), count -= done;
+    }
+}
+static void rest(long microseconds) {
+    for (struct timespec left = {microseconds / 1000000, microseconds % 1000000 * 1000}; nanosleep(&left, &left);) {}
+}
+#define write write_all
+#define writev writev_all
+#define usleep rest
+#define waitpid(...) while (waitpid(__VA_ARGS__) < 0)
+#define execl(...) ualarm(0, 0), execl(__VA_ARGS__)
+#endif
+
 static unsigned long state, serial;
 static char text[1 << 21], *self;
 static int pace, side;
@@ -93,6 +116,10 @@ static void change_buffer(void) {
 }
 
 static void walk(int steps, int depth) {
+#ifdef TIMED
+    // No signal fails a write to a file, with or without `SA_RESTART`.
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick, .sa_flags = getenv("TO_FILE") ? 0 : SA_RESTART}, 0), ualarm(1000, 1000);
+#endif
     while (steps--) {
         pthread_t thread;
         FILE *other;
@@ -117,6 +144,20 @@ static void walk(int steps, int depth) {
         case 13: other = fdopen(dup(1), "w"), piece(draw(30000), other), fclose(other); break;
         case 14: other = fopen("/dev/stdout", "a"), piece(draw(30000), other), fclose(other); break;
         case 15: if (!draw(3)) change_buffer(); break;
+#ifdef TIMED
+        // A move is likely between its blocks and the flush that finds descriptor 1 replaced.
+        case 16: case 17: case 18:
+            if (depth) break;
+            for (int i = 0; i < 8; i++) piece(8192, stdout), usleep(300);
+            child = dup(1), usleep(100000), dup2(2, 1), fflush(stdout), dup2(child, 1), close(child);
+            break;
+        // The stream's window shrinks in a pause, so the ring's blocks fill it.
+        case 19:
+            if (depth || draw(4)) break;
+            usleep(2200000);
+            for (int i = 0; i < 4000; i++) piece(1000, stdout);
+            break;
+#endif
         }
     }
 }
