@@ -1,8 +1,8 @@
 //! `driftline exec`, and recipes that are run again when they are lost.
 
-use std::fs;
 use std::os::unix::process::ExitStatusExt;
 use std::process::Command;
+use std::{fs, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -100,6 +100,44 @@ fn a_recipe_is_run_again_on_request_once_its_first_run_cannot_act() {
         rig.await_idle();
         assert_eq!(fs::read_to_string(rig.path().join("result")).unwrap(), "new\n");
     }
+}
+
+/// It names `out`, and makes that by `first` before it is lost. Returns how the command ends.
+fn lose_recipe_that_makes(rig: &Rig, first: &str, meanwhile: impl FnOnce()) -> crate::Ended {
+    let again = "test -e out -o -L out && echo kept; echo again";
+    rig.write(
+        "recipe",
+        &format!("if mkdir first 2>/dev/null; then {first}; : >made; sleep 600; fi; {again}"),
+    );
+    let job = Job::start(&mut rig.command("exec --retries 1 -- sh recipe out"));
+    eventually("the recipe has made it", || rig.path().join("made").exists());
+    meanwhile();
+    rig.kill_left_running("sh recipe");
+    job.finish()
+}
+
+#[test]
+fn a_new_directory_link_or_fifo_is_set_aside_before_that() {
+    thread::scope(|scope| {
+        for first in
+            ["mkdir -p out/deep; : >out/deep/file", "mkdir out", "ln -s recipe out", "mkfifo out"]
+        {
+            scope.spawn(move || {
+                let rig = Rig::new();
+                let ended = lose_recipe_that_makes(&rig, first, || {});
+                assert_eq!(ended.expect(0, &["out.interrupted-"]), "again\n", "{first}");
+            });
+        }
+    });
+}
+
+#[test]
+fn a_new_directory_that_has_files_of_others_too_is_left_and_the_recipe_is_not_run_again() {
+    let rig = Rig::new();
+    let ended =
+        lose_recipe_that_makes(&rig, "mkdir out; : >out/own", || rig.write("out/other", ""));
+    assert!(ended.status != 0 && ended.stderr.contains("files of others too"), "{}", ended.stderr);
+    assert!(rig.path().join("out/other").exists());
 }
 
 #[test]

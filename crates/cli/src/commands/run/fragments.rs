@@ -19,7 +19,8 @@ use driftline_stage::{Activity, Change};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use super::foreground::Foreground;
-use super::targets::{Make, Targets};
+use super::lost_run::LostRun;
+use super::targets::{Make, Targets, locate};
 use super::words;
 use crate::output;
 
@@ -40,6 +41,7 @@ pub struct Fragments {
     is_partial: bool,
     /// As make has named it. Without that, a dry run of `make` is asked.
     target: Option<PathBuf>,
+    was_target_absent: bool,
     make: Option<Make>,
 }
 
@@ -80,6 +82,7 @@ impl Fragments {
             written: BTreeMap::new(),
             absent,
             is_partial: false,
+            was_target_absent: target.as_ref().is_some_and(|it| it.symlink_metadata().is_err()),
             target,
             make: Make::find(),
         }
@@ -153,19 +156,20 @@ impl Fragments {
         Invalidated::new(deleted, backdated)
     }
 
-    /// Sets aside what a lost run has begun, which the next might take for finished: its target, and the new files that it
-    /// names. Says whether none of those is left.
-    pub fn clear_for_rerun(&self) -> bool {
-        let target =
-            self.target.as_deref().map(Targets::named).map(|it| it.paths).unwrap_or_default();
-        let absent = BTreeSet::from_iter(self.absent.iter().flat_map(fs::canonicalize));
-        let is_begun = |path: &&PathBuf| {
-            (self.is_partial || self.written.contains_key(*path))
-                && fresh_metadata(path).is_some_and(|it| it.is_file())
+    /// Sets aside what a lost run has begun, which the next might take for finished: its target, and the new entries that
+    /// it names. Fails with the reason if one of those is left.
+    pub fn clear_for_rerun(&self) -> Result<(), String> {
+        let run = LostRun {
+            absent: BTreeSet::from_iter(self.absent.iter().flat_map(|it| locate(it))),
+            target: self.target.as_deref().and_then(locate),
+            was_target_absent: self.was_target_absent,
+            written: BTreeSet::from_iter(self.written.keys().map(PathBuf::as_path)),
+            is_partial: self.is_partial,
         };
-        let begun = Vec::from_iter(absent.union(&target).filter(is_begun));
+        let begun = run.begun(fresh_metadata)?;
         begun.iter().for_each(|it| set_aside(it, "by the lost run"));
-        !begun.iter().any(|it| it.exists())
+        let left = begun.iter().find(|it| it.symlink_metadata().is_ok());
+        left.map_or(Ok(()), |it| Err(format!("{} could not be set aside", it.display())))
     }
 
     /// For when the target is unknown. An old file may be a source, so it is only named.

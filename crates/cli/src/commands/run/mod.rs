@@ -8,6 +8,7 @@ mod first_program;
 mod foreground;
 mod fragments;
 mod jobserver;
+mod lost_run;
 pub mod named_files;
 mod one_shell;
 mod output_files;

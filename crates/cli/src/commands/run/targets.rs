@@ -42,12 +42,13 @@ pub struct Targets {
 
 impl Targets {
     pub fn named(target: &Path) -> Self {
-        Self { paths: locate(target.as_os_str().as_bytes()).into_iter().collect(), are_sure: true }
+        Self { paths: locate(target).into_iter().collect(), are_sure: true }
     }
 }
 
-fn locate(name: &[u8]) -> Option<PathBuf> {
-    let path = Path::new(".").join(OsStr::from_bytes(name));
+/// The absolute path of the entry itself, even if that is a link.
+pub fn locate(name: &Path) -> Option<PathBuf> {
+    let path = Path::new(".").join(name);
     Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
 }
 
@@ -69,7 +70,10 @@ impl Make {
         let (output, is_whole) = output_of(self.dry_run().ok()?)?;
         let (names, is_same) = names_in(&output, line.as_bytes())?;
         (is_same || is_whole).then(|| Targets {
-            paths: names.into_iter().filter_map(locate).collect(),
+            paths: names
+                .into_iter()
+                .filter_map(|it| locate(OsStr::from_bytes(it).as_ref()))
+                .collect(),
             are_sure: is_same && is_whole,
         })
     }
