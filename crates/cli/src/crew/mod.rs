@@ -33,7 +33,7 @@ use driftline_client::{Direction, Endpoint, Framing, Node, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::NodeId;
 use driftline_stage::copying::{Fate, Label, OutputCall};
-use driftline_stage::group_signals::{Received, Relay, relays};
+use driftline_stage::group_signals::{Received, Relay, relays, signal_for_line};
 use driftline_stage::{Activity, Exit, Input, Order, Plan, Report, UnixPath, UnknownPids, Want};
 use rand::seq::SliceRandom;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
@@ -184,6 +184,7 @@ pub struct Crew {
     avoided: Vec<NodeId>,
     /// What the members have last been told of their `kill 0`.
     relayed: Vec<Relay>,
+    signals_sent: u64,
 }
 
 struct Member {
@@ -287,6 +288,7 @@ impl Crew {
             silences: Silences::new(),
             avoided: Vec::new(),
             relayed: Vec::new(),
+            signals_sent: 0,
         })
     }
 
@@ -455,8 +457,11 @@ impl Crew {
         )
     }
 
-    pub fn signal(&self, signal: i32) {
-        self.members.iter().for_each(|member| member.order(Order::Signal(signal)));
+    /// No member sees a stream end before it has had the signal.
+    pub fn signal(&mut self, signal: i32) {
+        let order = signal_for_line(signal, self.signals_sent);
+        self.signals_sent += 1;
+        self.members.iter().for_each(|member| member.order(order));
     }
 
     /// Makes the moves that fall due meanwhile, and leaves a node that is drained.

@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 
-use super::{MODES, Rig, numbers};
+use super::{Job, MODES, Paused, Rig, numbers, warden_of};
 use crate::sandbox::{eventually, text};
 
 const LINES: usize = 3_000;
@@ -138,4 +138,54 @@ fn without_a_loss_the_result_is_bashs() {
             assert_eq!((printed, ended.stderr), (text(&expected.stdout), String::new()), "{line}");
         }
     }
+}
+
+/// The last stage's warden stands still, so its signal comes late. The first must keep its output open until then.
+#[test]
+fn nor_does_one_of_a_line_that_is_interrupted_or_a_job_that_is_cancelled() {
+    let rig = Rig::new();
+    let line = "{ trap ': >written; exit' INT TERM; while :; do sleep 0.05; done; } | { : >began; cat >/dev/null; : >published; }";
+    for is_job in [false, true] {
+        let id =
+            is_job.then(|| text(&rig.command("run --detach").arg(line).output().unwrap().stdout));
+        let running = id.is_none().then(|| rig.start("", line));
+        await_file(&rig, "began");
+        rig.move_to_empty_node("{ : >began");
+        let warden = {
+            let cat = || rig.processes().into_iter().find(|it| it.command.trim() == "cat");
+            eventually("it reads", || cat().is_some());
+            Paused::new(warden_of(crate::large::figure(cat().unwrap().pid, "status", "PPid:")))
+        };
+        running.iter().for_each(|it| it.signal(Signal::INT));
+        let cancel = id.map(|id| Job::start(&mut rig.command(&format!("jobs cancel {id}"))));
+        await_file(&rig, "written");
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        drop(warden);
+        running.into_iter().chain(cancel).for_each(|it| drop(it.finish()));
+        assert!(!has_published(&rig), "as a job: {is_job}");
+        fs::remove_file(rig.path().join("began")).unwrap();
+    }
+}
+
+#[test]
+fn a_signal_for_a_whole_line_passes_over_a_process_that_has_become_another_user() {
+    let rig = crate::shell::open_to_all();
+    let source = r#"void say(int signal) { write(2, "signalled\n", 10); }
+        int main() { setresuid(0, 0, 0), signal(10, say), dprintf(2, "as %d\n", getuid()); while (access("go", 0)) usleep(9000); }"#;
+    rig.write("other.c", source);
+    let mut command = crate::as_nobody(&rig, "run");
+    let make = Command::new("sh")
+        .args(["-c", "cc -w -o other other.c && chmod 4755 other"])
+        .current_dir(rig.path())
+        .status();
+    assert!(make.unwrap().success());
+    let line = "{ trap 'echo heard >&2' USR1; ./other & read -r _; kill -USR1 0; echo sent >&2; until wait; do :; done; } | { trap '' USR1; cat; }";
+    let mut job = Job::start(command.arg(line));
+    job.await_said(&["as 0"], 1);
+    job.feed(b"\n");
+    job.await_said(&["sent"], 1);
+    job.signal(Signal::USR1);
+    job.await_said(&["heard"], 2);
+    rig.write("go", "");
+    assert_eq!(job.finish().stderr, "as 0\nheard\nsent\nheard");
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{Keeper, Loan, OUTPUTS, Position, REFUSED_WITHIN, Refused, Role, ToPeer};
 use crate::protocol::Greeting;
 use crate::{Answer, Chunk, Query, Reading, StageSummary};
-use driftline_stage::Order;
+use driftline_stage::group_signals::signal_for_line;
 use driftline_stage::numbered::{Message, Sequence};
 
 const STREAM_LOST: &str = "the job's keepers lost their stream from it, through a fault of the \
@@ -204,7 +204,8 @@ impl Keeper {
 
     /// A write that is refused is not made again, since the command asks until the stages have ended.
     fn signal(&self, cx: &mut Context, signal: i32) {
-        let order = driftline_codec::encode(&Order::Signal(signal)).expect("orders can be encoded");
+        let order =
+            driftline_codec::encode(&signal_for_line(signal, 0)).expect("orders can be encoded");
         let number = SIGNALS.iter().take_while(|&&it| it != signal).count();
         let data = Sequence::starting_at(number as u64).encode(Message::Data(&order));
         for to in self.sources[OUTPUTS..].iter().filter_map(|it| it.descriptor) {

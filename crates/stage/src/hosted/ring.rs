@@ -324,7 +324,8 @@ impl Ring {
     ) -> io::Result<()> {
         let is_over = |(caller, kind, end): &mut (Caller, Barrier, Option<u64>)| {
             let is_programs = caller.thread != 0 && Some(caller.thread) != turn.warden;
-            *end.get_or_insert(taken) <= done || *kind == Barrier::Close && (turn.frozen || !is_programs)
+            *end.get_or_insert(taken) <= done
+                || *kind == Barrier::Close && (turn.frozen || !is_programs)
         };
         for (caller, kind, _) in self.live.barriers.extract_if(.., is_over) {
             match kind {

@@ -1,4 +1,5 @@
-//! A signal that a program sends to its process group, as by `kill 0`. Under a shell that group has the whole pipeline.
+//! A signal that a program sends to its process group, as by `kill 0`, or that is sent to a whole line, as by Ctrl-C.
+//! Under a shell that group has the whole pipeline.
 //!
 //! Each stage has a group of its own, so whoever hears the stages' reports relays the signal. A stage that has had it
 //! ends none of its streams until all have, or a neighbour would take its death for the end of its input.
@@ -6,15 +7,39 @@
 
 use std::collections::BTreeMap;
 
+use driftline_codec::{New, Version};
 use serde::{Deserialize, Serialize};
+
+use crate::Order;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupSignal {
-    /// The place in the pipeline of the stage that has sent it.
+    /// The place in the pipeline of the stage that has sent it. Each signal that comes from outside the line counts as
+    /// a sender of its own, so that none waits for another.
     pub sender: u32,
-    /// It sends the next only once all stages have had this one.
+    /// A stage sends the next only once all stages have had this one.
     pub ordinal: u64,
     pub signal: i32,
+}
+
+impl GroupSignal {
+    fn from_outside(signal: i32, ordinal: u64) -> Self {
+        Self { sender: u32::MAX - signal.cast_unsigned(), ordinal, signal }
+    }
+
+    pub(crate) fn is_from_outside(self) -> bool {
+        self == Self::from_outside(self.signal, self.ordinal)
+    }
+}
+
+/// What to send every stage of a line. A stage ignores it if it has had this signal with this ordinal, or a greater.
+pub fn signal_for_line(signal: i32, ordinal: u64) -> Order {
+    let signal = GroupSignal::from_outside(signal, ordinal);
+    match New::<51>::if_known_to(Version::spoken()) {
+        Some(_) => Order::GroupSignal(Relay { signal, is_delivered: false }),
+        // An older node would take it for a `kill 0`, which spares a program that has made a group of its own.
+        None => Order::Signal(signal.signal),
+    }
 }
 
 /// What every stage is to be told.

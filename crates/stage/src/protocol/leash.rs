@@ -84,11 +84,11 @@ pub(crate) struct Begin {
 pub(crate) enum ToWarden {
     Sockets(SocketOrder),
     Signal(i32),
-    /// Another stage's signal for the pipeline's process group. Answered by `GroupSignalled`.
+    /// Another stage's signal for the pipeline's process group, or one for the whole line. Answered by `GroupSignalled`.
     SignalGroup(GroupSignal),
     /// Answers the earliest `SignalsGroup`, once every stage has had that signal.
     GroupSignalDelivered,
-    /// SIGKILL for every process of the program, whatever its group.
+    /// SIGKILL for every process of the program, whatever its group. Only protocol 50 sends it.
     KillAll,
     /// The same with SIGTERM.
     TerminateAll,

@@ -33,11 +33,11 @@ impl Warden {
         let [target, signal, ..] = call.arguments.map(|it| it as i32);
         // SAFETY: the call takes a number. A group that was founded outside the namespace has none in it.
         let group = if target == 0 { unsafe { libc::getpgid(call.thread.0) } } else { -target };
-        let root = self.root.filter(|it| it.group.as_raw_pid() == group);
-        let Some(root) = root.filter(|_| (1..=libc::SIGRTMAX()).contains(&signal)) else {
+        let is_lines = self.root.is_some_and(|it| it.group.as_raw_pid() == group);
+        if !is_lines || !(1..=libc::SIGRTMAX()).contains(&signal) {
             self.calls.iter().for_each(|calls| calls.answer(&call, None));
             return Ok(());
-        };
+        }
         let GroupCalls { held, missed } = &mut self.group_calls;
         if let Some(earlier) = held.iter_mut().find(|it| it.thread == call.thread) {
             *earlier = call;
@@ -47,7 +47,7 @@ impl Warden {
             held.push_back(call);
             // The node must know before the program can close anything.
             self.tell(&FromWarden::SignalsGroup(signal))?;
-            self.cell.signal(root.group, signal);
+            self.signal_group(signal);
             if self.lease.is_unlimited() {
                 self.release_group_calls(usize::MAX);
             }

@@ -21,6 +21,7 @@ pub(crate) mod preload;
 pub(crate) mod proc_lookups;
 pub(crate) mod reserved_ids;
 pub(crate) mod rings;
+mod signalling;
 pub(crate) mod size_limit;
 pub(crate) mod start;
 pub(crate) mod user;
@@ -172,6 +173,7 @@ fn serve(leash: Leash, mut cell: Cell, nodes_proc: NodesProc) -> io::Result<()> 
         calls: None,
         pids: Pids::new(plan.unknown_pids, has_other_machines),
         is_in_pipeline: plan.place_in_pipeline.is_some(),
+        is_of_job: plan.job.is_some(),
         group_calls: GroupCalls::default(),
         rings: rings::Rings::new(&plan),
         shared_memory: BTreeSet::new(),
@@ -236,6 +238,7 @@ pub(crate) struct Warden {
     pub(crate) pids: Pids,
     /// Its line has other stages.
     is_in_pipeline: bool,
+    is_of_job: bool,
     group_calls: GroupCalls,
     rings: rings::Rings,
     pub(crate) sockets: Sockets,
@@ -408,22 +411,19 @@ impl Warden {
     }
 
     /// For the orders that begin no move.
-    /// The first process may have made a group of its own, as `timeout` does.
-    fn groups(&self) -> Vec<Pid> {
-        self.root.into_iter().flat_map(|root| [root.group, self.first_process(root)]).collect()
-    }
-
     pub(crate) fn carry_out(&mut self, order: ToWarden) -> io::Result<()> {
         match order {
-            ToWarden::Signal(signal) => {
-                self.groups().into_iter().for_each(|group| self.cell.signal(group, signal))
-            }
+            ToWarden::Signal(signal) => self.signal_stage(signal),
             ToWarden::SignalGroup(it) => {
-                self.root.iter().for_each(|root| self.cell.signal(root.group, it.signal));
+                if it.is_from_outside() {
+                    self.signal_stage(it.signal);
+                } else {
+                    self.signal_group(it.signal);
+                }
                 self.tell(&FromWarden::GroupSignalled(it))?;
             }
             ToWarden::GroupSignalDelivered => self.release_group_calls(1),
-            ToWarden::TerminateAll => self.cell.terminate_program(&self.groups()),
+            ToWarden::TerminateAll => self.terminate_all(),
             ToWarden::KillAll => self.cell.kill_program(),
             ToWarden::Inspect => self.inspect()?,
             ToWarden::KeepFiles => self.keep_files()?,

@@ -12,10 +12,11 @@ use std::sync::Arc;
 
 use driftline_node::users::{Owner, Warrant};
 use rustix::fs::{Gid, Uid};
-use rustix::process::{getegid, geteuid, getgroups};
+use rustix::process::{DumpableBehavior, getegid, geteuid, getgroups, set_dumpable_behavior};
 use rustix::thread::{
     CapabilitySet, CapabilitySets, LinkNameSpaceType, configure_capability_in_ambient_set,
     move_into_link_name_space, set_capabilities, set_keep_capabilities, set_thread_groups,
+    set_thread_res_uid,
 };
 
 use super::maker::{self, Account};
@@ -101,6 +102,17 @@ impl User {
     /// Runs `work` in the warden, with the user's id and groups for every file that it opens.
     pub fn with_file_rights<T>(&self, work: impl FnOnce() -> T) -> T {
         with_file_rights(&self.warrant.owner, work)
+    }
+
+    /// Runs `work` in the warden, with the user's ids for every signal that it sends.
+    pub fn with_signal_rights(&self, work: impl FnOnce()) {
+        let (Some(user), _) = self.ids() else { return work() };
+        // The kernel goes by the real id too. The saved one keeps the way back open, and the user from tracing the warden.
+        set_thread_res_uid(user, user, Uid::ROOT).expect("root may take its stage's id");
+        work();
+        set_thread_res_uid(Uid::ROOT, Uid::ROOT, Uid::ROOT).expect("the saved id is still root's");
+        // A change of ids sets this to the machine's default.
+        set_dumpable_behavior(DumpableBehavior::NotDumpable).expect("any process may ask for that");
     }
 
     /// Runs `work` in the warden, with all its rights, so that the kernel counts what it makes against

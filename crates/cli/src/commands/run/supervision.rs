@@ -189,7 +189,7 @@ impl Supervision<'_> {
         driftline_codec::decode::<Result<(), String>>(&answer.data)?.map_err(Error::msg)
     }
 
-    fn on_signal(&self, signal: i32, progress: &mut Progress) {
+    fn on_signal(&mut self, signal: i32, progress: &mut Progress) {
         progress.is_interrupted |= signal == SIGINT;
         if signal == SIGTSTP {
             // The kernel would drop SIGTSTP for a stage that has begun a session of its own.
