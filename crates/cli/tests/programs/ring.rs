@@ -534,6 +534,22 @@ fn an_input_says_that_bytes_wait_for_as_long_as_any_do() {
     }
 }
 
+#[test]
+fn a_program_moves_while_an_epoll_waits_for_such_an_input() {
+    for make in [Rig::new, Rig::by_criu] {
+        let rig = prepared(make());
+        let case = ("./cases epoll", "{} 5< <(until [ -e go ]; do sleep 0.02; done; echo late)");
+        let ours = thread::scope(|scope| {
+            let running = scope.spawn(|| under_run(&rig, "", case));
+            eventually("it waits", || exists(&rig, "ready"));
+            rig.ok(&rig.move_command("./cases"));
+            rig.write("go", "");
+            running.join().unwrap()
+        });
+        assert_eq!((ours.status, &*text(&ours.stdout)), (Some(0), "late\n"));
+    }
+}
+
 /// Expected to fail: the kernel answers for a FUSE file by itself, and only the preloaded library corrects that.
 #[test]
 #[should_panic(expected = "differs")]

@@ -11,6 +11,7 @@
 #include <stdio_ext.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -258,6 +259,13 @@ int main(int count, char **words) {
         int file = count > 2 ? open(words[2], O_RDONLY) : 0, waiting, total = 0;
         for (await("written"); !ioctl(file, FIONREAD, &waiting) && waiting; usleep(2000)) total += read(file, block, 100);
         printf("%d\n", total);
+    }
+    CASE("epoll") {
+        int watched = epoll_create(1);
+        struct epoll_event event = {EPOLLIN};
+        epoll_ctl(watched, EPOLL_CTL_ADD, 5, &event), touch("ready");
+        while (epoll_wait(watched, &event, 1, -1) < 1) {}
+        write(1, block, read(5, block, 100));
     }
     CASE("scribbler") {
         // It spoils the head of its own ring. The node must live, and the stream must end.
