@@ -171,7 +171,7 @@ fn nor_does_one_of_a_line_that_is_interrupted_or_a_job_that_is_cancelled() {
 fn a_signal_for_a_whole_line_passes_over_a_process_that_has_become_another_user() {
     let rig = crate::shell::open_to_all();
     let source = r#"void say(int signal) { write(2, "signalled\n", 10); }
-        int main() { setresuid(0, 0, 0), signal(10, say), dprintf(2, "as %d\n", getuid()); while (access("go", 0)) usleep(9000); }"#;
+        int main() { setresuid(0, 0, 0), signal(10, say), signal(2, 0), dprintf(2, "as %d\n", getuid()); for (;;) pause(); }"#;
     rig.write("other.c", source);
     let mut command = crate::as_nobody(&rig, "run");
     let make = Command::new("sh")
@@ -186,6 +186,7 @@ fn a_signal_for_a_whole_line_passes_over_a_process_that_has_become_another_user(
     job.await_said(&["sent"], 1);
     job.signal(Signal::USR1);
     job.await_said(&["heard"], 2);
-    rig.write("go", "");
+    // As Ctrl-C at a terminal does, this ends it too.
+    job.signal(Signal::INT);
     assert_eq!(job.finish().stderr, "as 0\nheard\nsent\nheard");
 }

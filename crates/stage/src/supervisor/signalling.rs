@@ -1,5 +1,5 @@
-//! Sending signals to a stage's program. All but the `SIGKILL` that ends a stage go with its user's ids, so that they pass
-//! over a process which has become another user, as `sudo` does.
+//! Sending signals to a stage's program. They go with its user's ids, and so pass over a process that has become
+//! another user, as `sudo` does. The exceptions give the user no new right.
 
 use rustix::process::Pid;
 
@@ -12,8 +12,13 @@ impl Warden {
         let send = || groups.into_iter().for_each(|it| self.cell.signal(it, signal));
         match signal {
             libc::SIGKILL if self.is_of_job => self.cell.kill_program(),
-            libc::SIGTERM if self.is_of_job => self.terminate_all(),
-            libc::SIGKILL => send(),
+            libc::SIGTERM if self.is_of_job => {
+                let groups = self.groups();
+                self.user.with_signal_rights(|| self.cell.terminate_program(&groups));
+            }
+            // `driftline kill` sends the first. Any user can send the others to any process that they have started, by its
+            // terminal, and one that Ctrl-C spared would take the end of its input for the true one.
+            libc::SIGKILL | libc::SIGINT | libc::SIGQUIT | libc::SIGHUP => send(),
             _ => self.user.with_signal_rights(send),
         }
     }
@@ -24,9 +29,9 @@ impl Warden {
         self.user.with_signal_rights(send);
     }
 
+    /// For a drain, which is an administrator's.
     pub(super) fn terminate_all(&self) {
-        let groups = self.groups();
-        self.user.with_signal_rights(|| self.cell.terminate_program(&groups));
+        self.cell.terminate_program(&self.groups());
     }
 
     /// The first process may have made a group of its own, as `timeout` does.
