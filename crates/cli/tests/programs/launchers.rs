@@ -102,14 +102,21 @@ fn a_recipe_is_run_again_on_request_once_its_first_run_cannot_act() {
     }
 }
 
-/// It names `out`, and makes that by `first` before it is lost. Returns how the command ends.
-fn lose_recipe_that_makes(rig: &Rig, first: &str, meanwhile: impl FnOnce()) -> crate::Ended {
+/// It names `out` and `more_words`, and makes that by `first` before it is lost. Returns how the command ends.
+fn lose_recipe_that_makes(
+    rig: &Rig,
+    first: &str,
+    more_words: &str,
+    meanwhile: impl FnOnce(),
+) -> crate::Ended {
     let again = "test -e out -o -L out && echo kept; echo again";
     rig.write(
         "recipe",
         &format!("if mkdir first 2>/dev/null; then {first}; : >made; sleep 600; fi; {again}"),
     );
-    let job = Job::start(&mut rig.command("exec --retries 1 -- sh recipe out"));
+    let job = Job::start(
+        &mut rig.command(format!("exec --retries 1 -- sh recipe out {more_words}").trim()),
+    );
     eventually("the recipe has made it", || rig.path().join("made").exists());
     meanwhile();
     rig.kill_left_running("sh recipe");
@@ -124,7 +131,7 @@ fn a_new_directory_link_or_fifo_is_set_aside_before_that() {
         {
             scope.spawn(move || {
                 let rig = Rig::new();
-                let ended = lose_recipe_that_makes(&rig, first, || {});
+                let ended = lose_recipe_that_makes(&rig, first, "", || {});
                 assert_eq!(ended.expect(0, &["out.interrupted-"]), "again\n", "{first}");
             });
         }
@@ -132,12 +139,26 @@ fn a_new_directory_link_or_fifo_is_set_aside_before_that() {
 }
 
 #[test]
-fn a_new_directory_that_has_files_of_others_too_is_left_and_the_recipe_is_not_run_again() {
+fn so_is_a_directory_that_has_more_than_the_recipe_names_in_it() {
+    let ended = lose_recipe_that_makes(&Rig::new(), "mkdir out; : >out/copied", "out/stamp", || {});
+    assert_eq!(ended.expect(0, &["out.interrupted-"]), "again\n");
+}
+
+#[test]
+fn a_new_directory_stays_if_another_recipe_has_written_there_or_may_be_about_to() {
     let rig = Rig::new();
     let ended =
-        lose_recipe_that_makes(&rig, "mkdir out; : >out/own", || rig.write("out/other", ""));
-    assert!(ended.status != 0 && ended.stderr.contains("files of others too"), "{}", ended.stderr);
-    assert!(rig.path().join("out/other").exists());
+        lose_recipe_that_makes(&rig, "mkdir out; : >out/own", "", || rig.write("out/other", ""));
+    assert_eq!(ended.expect(0, &[]), "kept\nagain\n");
+
+    let rig = Rig::new();
+    let other = Job::start(&mut rig.command("exec -- cat"));
+    rig.stage("cat");
+    assert_eq!(
+        lose_recipe_that_makes(&rig, "mkdir out", "", || {}).expect(0, &[]),
+        "kept\nagain\n"
+    );
+    other.finish().expect(0, &[]);
 }
 
 #[test]

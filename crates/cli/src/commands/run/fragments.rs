@@ -12,14 +12,14 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
-use std::{io, iter, process};
 
-use anyhow::{Error, Result};
+use anyhow::Result;
 use driftline_stage::{Activity, Change};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
+use super::aside::{report, set_aside};
 use super::foreground::Foreground;
-use super::lost_run::LostRun;
+use super::lost_run::{LostRun, Presence};
 use super::targets::{Make, Targets, locate};
 use super::words;
 use crate::output;
@@ -42,6 +42,7 @@ pub struct Fragments {
     /// As make has named it. Without that, a dry run of `make` is asked.
     target: Option<PathBuf>,
     was_target_absent: bool,
+    presence: Presence,
     make: Option<Make>,
 }
 
@@ -84,6 +85,7 @@ impl Fragments {
             is_partial: false,
             was_target_absent: target.as_ref().is_some_and(|it| it.symlink_metadata().is_err()),
             target,
+            presence: Presence::new(),
             make: Make::find(),
         }
     }
@@ -165,11 +167,9 @@ impl Fragments {
             was_target_absent: self.was_target_absent,
             written: BTreeSet::from_iter(self.written.keys().map(PathBuf::as_path)),
             is_partial: self.is_partial,
+            is_alone: self.presence.is_alone(),
         };
-        let begun = run.begun(fresh_metadata)?;
-        begun.iter().for_each(|it| set_aside(it, "by the lost run"));
-        let left = begun.iter().find(|it| it.symlink_metadata().is_ok());
-        left.map_or(Ok(()), |it| Err(format!("{} could not be set aside", it.display())))
+        run.clear(fresh_metadata)
     }
 
     /// For when the target is unknown. An old file may be a source, so it is only named.
@@ -270,25 +270,6 @@ impl Fragment {
 
     fn set_aside(&self) {
         set_aside(&self.path, "after the interrupt");
-    }
-}
-
-fn set_aside(path: &Path, when: &str) {
-    let extend = |it: &Path| it.with_added_extension(format!("interrupted-{}", process::id()));
-    let mut names = iter::successors(Some(extend(path)), |it| Some(extend(it)));
-    let aside = names.find(|it| it.symlink_metadata().is_err()).expect("the names never end");
-    let note = format!("{} was begun {when}, and is now {}", path.display(), aside.display());
-    report(path, fs::rename(path, &aside), &note);
-}
-
-fn report(path: &Path, result: io::Result<()>, note: &str) {
-    match result {
-        Ok(()) => output::note(format_args!("driftline: {note}")),
-        // Make may have deleted it just now.
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-        Err(error) => output::error(
-            &Error::new(error).context(format!("{} may be half made", path.display())),
-        ),
     }
 }
 

@@ -1,10 +1,14 @@
-//! Which entries a lost run of a recipe has begun. Other recipes of the same build may have made some of those that it names.
+//! Clearing away what a lost run of a recipe has begun. Other recipes of the same build may use the directories that it names.
 
 use std::collections::BTreeSet;
-use std::fs::Metadata;
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
-use walkdir::WalkDir;
+use walkdir::{DirEntry, WalkDir};
+
+use super::aside::{name_aside, report, set_aside};
 
 /// All paths are absolute, with no link before their last name.
 pub struct LostRun<'a> {
@@ -16,28 +20,62 @@ pub struct LostRun<'a> {
     pub written: BTreeSet<&'a Path>,
     /// It may have written others too.
     pub is_partial: bool,
+    /// No other recipe runs in its working directory.
+    pub is_alone: bool,
+}
+
+/// Shows the recipes of one working directory to each other. A directory cannot be locked for writing, so this hinders nobody.
+pub struct Presence(Option<File>);
+
+impl Presence {
+    pub fn new() -> Self {
+        Self(File::open(".").ok().filter(|it| lock(it, libc::F_OFD_SETLK, libc::F_RDLCK).is_some()))
+    }
+
+    pub fn is_alone(&self) -> bool {
+        self.0.as_ref().and_then(|it| lock(it, libc::F_OFD_GETLK, libc::F_WRLCK))
+            == Some(libc::F_UNLCK)
+    }
+}
+
+/// Returns the kind of lock that the kernel leaves in its answer.
+fn lock(file: &File, command: i32, kind: i32) -> Option<i32> {
+    let mut it = libc::flock { l_type: kind as i16, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
+    // SAFETY: both commands take that structure.
+    (unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut it) } == 0)
+        .then_some(it.l_type.into())
 }
 
 impl LostRun<'_> {
-    /// Fails with the reason if it may have begun a directory that others use too.
-    pub fn begun(&self, look: impl Fn(&Path) -> Option<Metadata>) -> Result<Vec<PathBuf>, String> {
-        let mut begun = Vec::<PathBuf>::new();
-        for path in BTreeSet::from_iter(self.absent.iter().chain(&self.target)) {
-            let Some(found) = look(path).filter(|_| !begun.iter().any(|it| path.starts_with(it)))
-            else {
-                continue;
-            };
-            let is_target = self.target.as_ref() == Some(path);
+    /// Fails with the reason if anything is left that it may have begun.
+    pub fn clear(&self, look: impl Fn(&Path) -> Option<Metadata>) -> Result<(), String> {
+        // A directory comes before what is in it.
+        for path in self.named() {
+            let Some(found) = look(path) else { continue };
             let is_begun = if found.is_file() || found.is_symlink() {
                 self.is_partial || self.has_written(path)
-            } else if is_target {
+            } else if self.target.as_ref() == Some(path) {
                 self.was_target_absent
             } else {
-                !found.is_dir() || self.is_own_directory(path)?
+                !found.is_dir() || self.has_written(path)
             };
-            begun.extend(is_begun.then(|| path.clone()));
+            if is_begun {
+                set_aside(path, "by the lost run");
+            } else if !found.is_dir()
+                || !self.absent.contains(path)
+                || !self.clear_directory(path)?
+            {
+                continue;
+            }
+            if path.symlink_metadata().is_ok() {
+                return Err(format!("{} could not be set aside", path.display()));
+            }
         }
-        Ok(begun)
+        Ok(())
+    }
+
+    fn named(&self) -> BTreeSet<&PathBuf> {
+        self.absent.iter().chain(&self.target).collect()
     }
 
     /// What is below a directory that it has renamed counts too.
@@ -45,24 +83,38 @@ impl LostRun<'_> {
         path.ancestors().any(|it| self.written.contains(it))
     }
 
-    fn is_own_directory(&self, directory: &Path) -> Result<bool, String> {
-        // As in `mkdir -p out && cc -o out/a.o`, which each of many recipes may say.
-        let is_below = |it: &PathBuf| it != directory && it.starts_with(directory);
-        if self.absent.iter().chain(&self.target).any(is_below) {
+    /// Says no if it is one that many recipes may share, as by `mkdir -p out && cc -o out/a.o`.
+    fn clear_directory(&self, directory: &Path) -> Result<bool, String> {
+        let all = WalkDir::new(directory).contents_first(true).into_iter();
+        let all = all.collect::<Result<Vec<_>, _>>().map_err(|error| error.to_string())?;
+        let named = self.named();
+        let is_file = |it: &&DirEntry| it.file_type().is_file() || it.file_type().is_symlink();
+        let unnamed =
+            all.iter().filter(is_file).filter(|it| !named.contains(&it.path().to_owned()));
+        let (own, unheard): (Vec<_>, Vec<_>) = unnamed.partition(|it| self.has_written(it.path()));
+        if self.is_partial && !unheard.is_empty() {
+            return Err(format!("not all is known of what it wrote in {}", directory.display()));
+        }
+        let holds_named = named.iter().any(|it| *it != directory && it.starts_with(directory));
+        if !unheard.is_empty() || own.is_empty() && (holds_named || !self.is_alone) {
             return Ok(false);
         }
-        let (mut has_own, mut has_others) = (false, false);
-        for entry in WalkDir::new(directory) {
-            let entry = entry.map_err(|error| error.to_string())?;
-            if entry.file_type().is_file() || entry.file_type().is_symlink() {
-                let is_own = self.has_written(entry.path());
-                (has_own, has_others) = (has_own || is_own, has_others || !is_own);
+        // A recipe that works in there after all then fails. It would write on unawares in a directory that was renamed.
+        let aside = name_aside(directory);
+        let take_out = |entry: &DirEntry| -> io::Result<()> {
+            let to = aside.join(entry.path().strip_prefix(directory).expect("it is below that"));
+            if entry.file_type().is_dir() {
+                return fs::create_dir_all(to).and_then(|()| fs::remove_dir(entry.path()));
             }
-        }
-        if has_others && (has_own || self.is_partial) {
-            let name = directory.display();
-            return Err(format!("it may have begun {name}, which has files of others too"));
-        }
-        Ok(!has_others)
+            to.parent().map_or(Ok(()), fs::create_dir_all)?;
+            fs::rename(entry.path(), to)
+        };
+        let note = format!(
+            "{} was begun by the lost run, and is now {}",
+            directory.display(),
+            aside.display()
+        );
+        report(directory, all.iter().try_for_each(take_out), &note);
+        Ok(true)
     }
 }

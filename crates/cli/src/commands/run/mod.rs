@@ -1,5 +1,6 @@
 //! `driftline run`.
 
+mod aside;
 mod calling_shell;
 mod demand;
 mod detached;
