@@ -48,8 +48,9 @@ pub enum Event {
     Missing(Missing),
     /// The first comes after the first roster, and means that the node is registered.
     Era(Era),
-    /// This node has entered the roster anew, and is no longer any name's keeper.
-    Reregistered,
+    /// This node has entered the roster anew, and is no longer any name's keeper. No name is given away, nor any record
+    /// that depends on one removed, until `Client::on_reclaimed` has been called with this count.
+    Reregistered(u64),
     /// The arbiter is of a release that this one cannot talk to. Comes once for each outage.
     Mismatch(Mismatch),
     Answer {
@@ -78,6 +79,7 @@ pub(crate) enum Errand {
     Announce(Duty),
     DeclareDead(NodeId),
     RaiseProtocol,
+    Reclaimed(u64),
 }
 
 impl Client {
@@ -149,6 +151,11 @@ impl Client {
     /// Never blocks, and may come to nothing. If it works, every node soon speaks this one's newest version.
     pub fn raise_protocol(&self) {
         self.send(Errand::RaiseProtocol);
+    }
+
+    /// The node has had an answer for each of its names, since the `Event::Reregistered` with this count.
+    pub fn on_reclaimed(&self, reentries: u64) {
+        self.send(Errand::Reclaimed(reentries));
     }
 
     fn send(&self, errand: Errand) {

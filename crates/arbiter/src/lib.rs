@@ -31,7 +31,7 @@ use std::path::PathBuf;
 pub use client::{Client, ClientConfig, Event};
 use driftline_codec::Mismatch;
 pub use embedded::Embedded;
-pub use member::{MemberConfig, check_etcd, run_member};
+pub use member::{MemberConfig, Reread, check_etcd, run_member};
 pub use ration::Ration;
 pub use survey::{MemberHealth, survey};
 pub use wire::{Entry, MemberRun, Survey};

@@ -43,14 +43,16 @@ use crate::wire::Hello;
 use crate::wire::member::{Founding, Request, Status};
 use crate::{CERTIFICATE_NAME, Error, session};
 use disk::Disk;
-use etcd::Installation;
 pub use etcd::check_is_suitable as check_etcd;
+use etcd::{Installation, ROOM_TO_LAST_MIB};
 use peers::Peers;
 use supervisor::Supervisor;
 use tenure::Tenure;
 
 /// How long a caller is held by a member that is not serving yet.
 const SERVICE_PATIENCE: Duration = Duration::from_secs(2);
+
+pub type Reread = Box<dyn Fn() -> Result<CredentialPaths, String> + Send>;
 
 pub struct MemberConfig {
     /// This member's address, as `members` lists it. Its connections come from this IP address too.
@@ -61,7 +63,7 @@ pub struct MemberConfig {
     pub data_dir: PathBuf,
     /// The etcd program: a path, or a name to look for on `PATH`.
     pub etcd: PathBuf,
-    /// Issued for [`CERTIFICATE_NAME`], and read again at each SIGHUP.
+    /// Issued for [`CERTIFICATE_NAME`].
     pub credentials: CredentialPaths,
     /// The caller has only just made the cluster, so no node of an earlier generation is waited for.
     pub is_new_cluster: bool,
@@ -89,17 +91,19 @@ impl MemberConfig {
 }
 
 /// Runs one member until SIGTERM or SIGINT. Its etcd dies with it, however it ends.
-pub fn run_member(config: MemberConfig) -> Result<(), Error> {
+///
+/// At each SIGHUP it loads the credentials that `reread` names then.
+pub fn run_member(config: MemberConfig, reread: Reread) -> Result<(), Error> {
     // On a full machine, a supervisor of ordinary priority would take many seconds to start its etcd.
     let raised = move || {
         raise_priority();
-        supervise(config)
+        supervise(config, reread)
     };
     let thread = thread::Builder::new().name("supervisor".into()).spawn(raised);
     thread.map_err(Error::Thread)?.join().unwrap_or_else(|panic| resume_unwind(panic))
 }
 
-fn supervise(config: MemberConfig) -> Result<(), Error> {
+fn supervise(config: MemberConfig, reread: Reread) -> Result<(), Error> {
     let (members, seat) = config.seating()?;
     let MemberConfig { listen, data_dir, etcd, credentials: paths, is_new_cluster, .. } = config;
     let credentials = load(&paths)?;
@@ -109,8 +113,11 @@ fn supervise(config: MemberConfig) -> Result<(), Error> {
         let listener = Listener::bind(listen, &credentials)?;
         let dialer = Dialer::with(listener.keys.clone(), Some(listen.ip()))?;
         let hangups = signal(SignalKind::hangup()).map_err(Error::Thread)?;
-        tokio::spawn(reload_at_each(hangups, paths, listener.keys.clone()));
+        tokio::spawn(reload_at_each(hangups, reread, listener.keys.clone()));
         let installation = Installation::claim(etcd, data_dir.clone())?;
+        if let Some(reason) = etcd::lack_of_room(&data_dir, ROOM_TO_LAST_MIB) {
+            tracing::warn!("{reason}");
+        }
         let (offers, offered) = mpsc::channel(members.len());
         let member = Arc::new(Member {
             status: watch::Sender::new(Status::vacant(seat)),
@@ -138,13 +145,14 @@ fn load(paths: &CredentialPaths) -> Result<Credentials, Error> {
     require_name(&credentials, CERTIFICATE_NAME).map(|()| credentials)
 }
 
-async fn reload_at_each(mut hangups: Signal, paths: CredentialPaths, keys: Keys) {
+async fn reload_at_each(mut hangups: Signal, reread: Reread, keys: Keys) {
     while hangups.recv().await.is_some() {
         let reload = |credentials: Credentials| {
             credentials.check_trusted(&keys.revoked())?;
             keys.reload(&credentials)
         };
-        match load(&paths).and_then(reload) {
+        match reread().and_then(|paths| load(&paths).and_then(reload).map_err(|it| it.to_string()))
+        {
             Ok(()) => tracing::info!("reloaded the certificates"),
             Err(error) => tracing::error!("the certificates stay as they were: {error}"),
         }
@@ -175,7 +183,7 @@ impl Member {
                     &service,
                     channel,
                     self.run,
-                    unsaved.or_else(|| etcd::lack_of_room(&self.data_dir)),
+                    unsaved.or_else(|| etcd::lack_of_room(&self.data_dir, ROOM_TO_LAST_MIB)),
                 )
                 .await
             }

@@ -4,6 +4,7 @@
 //! `ledger/store.rs` decides, and `member/disk.rs` saves.
 
 pub(crate) mod contents;
+mod generations;
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::WeakUnboundedSender;
 
 use crate::client::{Errand, Outlet};
+pub use generations::{Generations, Mark};
 
 pub const NAME_BYTES_MAX: usize = 1 << 10;
 pub const VALUE_BYTES_MAX: usize = 8 << 10;
@@ -35,8 +37,8 @@ pub struct Key {
     pub name: String,
 }
 
-/// It rises with each change to the register, also from one generation to the next. It starts again
-/// only if every member's disk is lost.
+/// It rises with each change to the register, also from one generation to the next. It goes back
+/// only if every member's disk is lost or old; see `Generations`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Revision(pub u64);
 
@@ -90,7 +92,7 @@ pub enum Operation {
     /// Replies `Changed` or `Conflict`.
     Remove { key: Key, expect: Expect },
     /// An administrator's word that a closed register is to go on from the files that it has.
-    /// Replies `Changed`, or `Conflict` if it is not closed for want of a file.
+    /// Replies `Changed`, or `Conflict` if it is not closed for want of a file, or of a change that a node has seen.
     Reopen,
 }
 
@@ -247,10 +249,13 @@ impl Reopening {
         Some(Self { id, kept, at: record.revision })
     }
 
+    pub(crate) fn key(id: u64) -> Key {
+        Key::new(Table::Services, format!("{}{id}", Self::PREFIX))
+    }
+
     pub(crate) fn to_record(self) -> (Key, Record) {
-        let key = Key::new(Table::Services, format!("{}{}", Self::PREFIX, self.id));
         let value = self.kept.0.to_le_bytes().to_vec();
-        (key, Record { value, revision: self.at, user: None, while_kept: None })
+        (Self::key(self.id), Record { value, revision: self.at, user: None, while_kept: None })
     }
 }
 

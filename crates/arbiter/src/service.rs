@@ -15,7 +15,7 @@ use crate::register::Revision;
 use crate::wire::ToNode;
 
 /// Past this, commands are dropped, and their senders give up on them in time.
-const QUEUED_MAX: usize = 16_384;
+const QUEUED_MAX: usize = 2 * driftline_core::NAMES_RECLAIMED_AT_ONCE;
 pub const BATCH_MAX: usize = 512;
 /// Renewals are in no hurry, and etcd's cost is in the number of batches.
 const RENEWAL_DELAY: Duration = Duration::from_millis(100);
@@ -88,7 +88,14 @@ impl Service {
     pub fn apply(&self, commands: Vec<Command>) -> Vec<ToNode> {
         let mut ledger = self.ledger();
         let news = |it: &Ledger| {
-            (it.era(), it.version(), it.missing_count(), it.store().last_changes(), it.protocol())
+            (
+                it.era(),
+                it.version(),
+                it.missing_count(),
+                it.store().last_changes(),
+                it.protocol(),
+                it.mark(),
+            )
         };
         let before = news(&ledger);
         let replies = ledger.apply(commands);

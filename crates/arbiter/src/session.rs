@@ -119,15 +119,22 @@ impl Told {
             missing,
             register,
             protocol: ledger.protocol(),
+            mark: ledger.mark(),
         }
     }
 }
 
 pub fn command(entry: &Entry, message: ToArbiter) -> Command {
     match message {
-        ToArbiter::Register { serial, returning, duty, offer } => {
+        ToArbiter::Register { serial, returning, duty, offer, memory } => {
             let offer = offer.at_this_member();
-            Command::Register { entry: Entry { duty, ..entry.clone() }, serial, returning, offer }
+            Command::Register {
+                entry: Entry { duty, ..entry.clone() },
+                serial,
+                returning,
+                offer,
+                memory,
+            }
         }
         ToArbiter::Renew => Command::Renew(entry.id),
         ToArbiter::Query { serial, query } => Command::Query { node: entry.id, serial, query },

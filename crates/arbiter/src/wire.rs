@@ -5,12 +5,13 @@ pub mod member;
 
 use std::net::SocketAddr;
 
+use driftline_codec::Since;
 use driftline_core::{Answer, Duty, Era, NodeId, Query};
 use driftline_pki::{Certificate, Revoked};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::Offer;
-use crate::register::{News, Operation, Outcome, Revision};
+use crate::register::{Mark, News, Operation, Outcome, Revision};
 
 /// One node, as the roster lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +81,15 @@ pub struct Version {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Serial(pub u64);
 
+/// What a node has from before this registration, which the arbiter may have forgotten.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memory {
+    /// The latest of the register that it has heard of.
+    pub register: Option<Mark>,
+    /// Its last entry into the roster after which it has claimed all its names again.
+    pub reclaimed: Option<Version>,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToArbiter {
     /// `returning` says that the node has been in a roster before.
@@ -88,6 +98,8 @@ pub enum ToArbiter {
         returning: bool,
         duty: Duty,
         offer: Offer,
+        #[serde(with = "Since::<51>")]
+        memory: Option<Memory>,
     },
     Renew,
     Query {
@@ -122,6 +134,8 @@ pub enum ToNode {
         /// `None` while the register is closed.
         register: Option<News>,
         protocol: Option<u8>,
+        #[serde(with = "Since::<51>")]
+        mark: Option<Mark>,
     },
     /// All that this member knows to be revoked.
     Revoked(Revoked),

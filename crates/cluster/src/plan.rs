@@ -166,7 +166,7 @@ pub(crate) struct Commands<'a> {
 impl Commands<'_> {
     pub fn node(&self, node: usize, zone: &str, listen: SocketAddr) -> Command {
         let name = Layout::name(node);
-        let mut command = Command::new(self.binary);
+        let mut command = self.daemon();
         command.args(["node", "--name", &name, "--zone", zone, "--listen", &listen.to_string()]);
         command.args(["--arbiter", &self.arbiter_list(), "--dir"]).arg(self.dir.path());
         // Left out by default, so that a flag in `node_flags` can set it.
@@ -181,13 +181,20 @@ impl Commands<'_> {
 
     pub fn member(&self, node: usize) -> Command {
         let name = Layout::member_name(node);
-        let mut command = Command::new(self.binary);
+        let mut command = self.daemon();
         command.args(["arbiter", "--listen", &self.arbiter[node].to_string()]);
         command.args(["--members", &self.arbiter_list(), "--data-dir"]);
         let data = self.dir.member_data(&name);
         // The directory is ours, and stays from the member's first start to the cluster's end.
         command.arg(&data).args((!data.exists()).then_some("--new-cluster"));
         self.with_credentials(command, CERTIFICATE_NAME)
+    }
+
+    /// The caller's shell may have these set for a real node of this machine.
+    fn daemon(&self) -> Command {
+        let mut command = Command::new(self.binary);
+        command.env_remove("DRIFTLINE_CONFIG").env_remove("DRIFTLINE_STATE_DIR");
+        command
     }
 
     fn arbiter_list(&self) -> String {

@@ -4,10 +4,13 @@
 //! of them and is free when the last is gone. The arbiter is told in the background: nothing that
 //! moves or fails over waits for it.
 //!
+//! After the arbiter has forgotten them, all nodes claim all their names at once. So each asks about only its part
+//! of `NAMES_RECLAIMED_AT_ONCE` at a time, and the arbiter gives no name away until each has said that it is through.
+//!
 //! A name can still lapse, with its keepers' leases or the arbiter's memory. If it has been given to
 //! another endpoint when they are back, theirs is *displaced*: it loses the name for good, and says so.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::{replace, take};
 
 use crate::arbiter::{Answer, Binding, Name, Query};
@@ -19,6 +22,9 @@ use crate::time::Time;
 use crate::timing::NAME_DOUBT;
 use crate::wire::Message;
 
+/// By all nodes together. The arbiter answers so many well within a query's patience.
+pub const NAMES_RECLAIMED_AT_ONCE: usize = 8192;
+
 #[derive(Default)]
 pub(crate) struct Names {
     names: BTreeMap<Name, Keeping>,
@@ -27,6 +33,12 @@ pub(crate) struct Names {
     leads: BTreeMap<InboxId, Address>,
     /// What openings have asked to keep, until that is answered or this node asks to release it.
     proposals: BTreeSet<Name>,
+    /// Names that are in doubt, and wait for their turn to be asked about.
+    doubted: VecDeque<Name>,
+    /// How many of those have had their turn, and await the answer.
+    turns: usize,
+    /// Those of which the arbiter has said nothing since this node entered its roster anew.
+    unclaimed: BTreeSet<Name>,
 }
 
 #[derive(Default)]
@@ -49,6 +61,10 @@ struct Keeping {
     predecessors: Vec<NodeId>,
     /// The history has been told that this node is a keeper.
     recorded: bool,
+    /// It is in `doubted`.
+    awaits_turn: bool,
+    /// The query in flight counts among the `turns`.
+    has_turn: bool,
 }
 
 impl Names {
@@ -59,6 +75,10 @@ impl Names {
     /// How many names the arbiter may be giving to this node for openings, which may have been given up.
     pub fn proposals(&self) -> usize {
         self.proposals.len()
+    }
+
+    pub fn is_reclaiming(&self) -> bool {
+        !self.unclaimed.is_empty()
     }
 
     pub fn keep(&mut self, name: Name) {
@@ -128,6 +148,7 @@ impl Names {
         let is_current = self.proposals.remove(&name);
         match answer {
             Answer::Bound { binding, .. } if *binding == name.binding => {
+                self.unclaimed.remove(&name);
                 self.entry(name).counted = is_current.then_some(true);
             }
             Answer::Unavailable => self.entry(name).doubt(now),
@@ -178,11 +199,16 @@ impl Names {
         let stands = matches!(answer, Answer::Bound { binding, .. } if *binding == name.binding);
         let Some(keeping) = self.names.get_mut(&name) else { return };
         cx.events.extend(keeping.watchers.drain(..).map(Event::Stirred));
+        if take(&mut keeping.has_turn) {
+            self.turns -= 1;
+            self.changed.extend(self.doubted.front().cloned());
+        }
         match (keeping.asking.take(), answer) {
             // The next sweep asks again; at once, it could spin.
             (None, _) | (_, Answer::Unavailable) => return keeping.doubt(cx.now),
             (Some(keep), _) => {
                 keeping.counted = Some(keep);
+                self.unclaimed.remove(&name);
                 let was_taken = replace(&mut keeping.taken, keep && !stands);
                 if keeping.taken || was_taken {
                     cx.raise(Event::NameTaken(name.clone(), keeping.taken));
@@ -200,6 +226,8 @@ impl Names {
         for (name, keeping) in &mut self.names {
             keeping.doubt(now);
             self.changed.push(name.clone());
+            // The arbiter would not answer about a displaced one while it holds the free names.
+            self.unclaimed.extend((!keeping.taken).then(|| name.clone()));
         }
     }
 
@@ -209,7 +237,7 @@ impl Names {
                 keeping.counted = None;
                 keeping.recheck.take_if(|time| *time <= now);
             }
-            if keeping.counted.is_none() {
+            if keeping.counted.is_none() && !keeping.awaits_turn {
                 self.changed.push(name.clone());
             }
         }
@@ -221,43 +249,64 @@ impl Names {
 
     /// Brings the arbiter into line with what has changed.
     pub fn flush(&mut self, cx: &mut Context) {
+        let turns_max = NAMES_RECLAIMED_AT_ONCE.div_ceil(cx.roster.nodes().len().max(1));
+        while self.turns < turns_max
+            && let Some(name) = self.doubted.pop_front()
+        {
+            self.names.entry(name.clone()).and_modify(|it| it.awaits_turn = false);
+            self.settle(cx, name, turns_max);
+        }
         for name in take(&mut self.changed) {
-            let Some(keeping) =
-                self.names.get_mut(&name).filter(|keeping| keeping.asking.is_none())
-            else {
-                continue;
-            };
-            let role = || Role::Keeper(name.text.clone());
-            if !replace(&mut keeping.recorded, true) {
-                cx.effects.push(Effect::Placement(Placement::Took(role())));
-            }
-            let wanted = keeping.users > 0 || !keeping.successors.is_empty();
-            if let (false, Binding::Fifo(inbox) | Binding::Datagram(inbox)) = (wanted, name.binding)
+            self.settle(cx, name, turns_max);
+        }
+    }
+
+    fn settle(&mut self, cx: &mut Context, name: Name, turns_max: usize) {
+        let Some(keeping) = self.names.get_mut(&name).filter(|keeping| keeping.asking.is_none())
+        else {
+            return;
+        };
+        let role = || Role::Keeper(name.text.clone());
+        if !replace(&mut keeping.recorded, true) {
+            cx.effects.push(Effect::Placement(Placement::Took(role())));
+        }
+        let wanted = keeping.users > 0 || !keeping.successors.is_empty();
+        if let (false, Binding::Fifo(inbox) | Binding::Datagram(inbox)) = (wanted, name.binding) {
+            self.leads.remove(&inbox);
+        }
+        if keeping.counted != Some(wanted) {
+            // Nobody here waits for the answer.
+            if keeping.counted.is_none()
+                && keeping.watchers.is_empty()
+                && keeping.predecessors.is_empty()
             {
-                self.leads.remove(&inbox);
-            }
-            if keeping.counted != Some(wanted) {
-                keeping.asking = Some(wanted);
-                if !wanted {
-                    self.proposals.remove(&name);
+                if self.turns >= turns_max {
+                    self.doubted.extend((!replace(&mut keeping.awaits_turn, true)).then_some(name));
+                    return;
                 }
-                let Name { text, binding } = name.clone();
-                // One who is joining a listener cannot vouch for it, as it may have closed since.
-                let had_it = keeping.watchers.is_empty() && !keeping.taken;
-                let query = match wanted {
-                    true => Query::Keep { name: text, binding, had_it },
-                    false => Query::Release { name: text, binding },
-                };
-                cx.ask(Asker::Name(name), query);
-                continue;
+                (keeping.has_turn, self.turns) = (true, self.turns + 1);
             }
-            for predecessor in take(&mut keeping.predecessors) {
-                cx.send(predecessor, Message::NameKept(name.clone()));
+            keeping.asking = Some(wanted);
+            if !wanted {
+                self.proposals.remove(&name);
             }
-            if !wanted && keeping.recheck.is_none() {
-                cx.effects.push(Effect::Placement(Placement::Left(role())));
-                self.names.remove(&name);
-            }
+            let Name { text, binding } = name.clone();
+            // One who is joining a listener cannot vouch for it, as it may have closed since.
+            let had_it = keeping.watchers.is_empty() && !keeping.taken;
+            let query = match wanted {
+                true => Query::Keep { name: text, binding, had_it },
+                false => Query::Release { name: text, binding },
+            };
+            cx.ask(Asker::Name(name), query);
+            return;
+        }
+        for predecessor in take(&mut keeping.predecessors) {
+            cx.send(predecessor, Message::NameKept(name.clone()));
+        }
+        if !wanted && keeping.recheck.is_none() {
+            cx.effects.push(Effect::Placement(Placement::Left(role())));
+            self.names.remove(&name);
+            self.unclaimed.remove(&name);
         }
     }
 

@@ -3,7 +3,7 @@
 //! A name that the register lacks is free, and a copy of it is stale. That is so only for a copy which
 //! this same register has confirmed before, so the register has an *identity*, drawn when it is first
 //! used. Any other copy is *foreign*: an earlier release stored it, the register has since been lost
-//! whole, or it was reopened from before the copy's confirmation. A foreign copy is imported, and its name
+//! whole, or it has gone on from before the copy's confirmation. A foreign copy is imported, and its name
 //! then keeps a record of its removal for good.
 
 use driftline_node::control::service::{Desired, Editions, Key, Purge};

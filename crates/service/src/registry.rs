@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use driftline_node::control::service::{Desired, Key, Purge, Response, Step};
 use driftline_node::control::{Asker, Refusal};
 use driftline_node::register::{
-    self, Error, Expect, Operation, Pending, Record, Register, Reopening, Reply, Revision, Table,
-    Value,
+    self, Error, Expect, Generations, Mark, Operation, Pending, Record, Register, Reopening, Reply,
+    Revision, Table, Value,
 };
 
 use super::facts::{self, Fact, IDENTITY};
@@ -73,6 +73,7 @@ pub(super) struct Reading {
     records: BTreeMap<Key, Record>,
     /// The latest is last.
     reopenings: Vec<Reopening>,
+    generations: Generations,
 }
 
 impl Registry {
@@ -291,8 +292,10 @@ impl Reading {
         let reopenings = services.iter().filter_map(|(name, it)| Reopening::from_record(name, it));
         let mut reopenings = Vec::from_iter(reopenings);
         reopenings.sort_by_key(|it| it.at);
+        let generations = services.iter().find(|it| it.0 == Generations::NAME);
         Ok(Some(Self {
             reopenings,
+            generations: Generations::from_record(generations.map(|it| &it.1)),
             identity: understand(identity)?,
             purges: purges.iter().map(purge).collect::<Result<_, _>>()?,
             records: services.iter().filter_map(record).collect(),
@@ -313,13 +316,19 @@ impl Reading {
     pub fn confirm(&self, key: &Key, earlier: Option<Confirmation>) -> Option<Confirmation> {
         let (reopening, revision) =
             (self.reopenings.last().map(|it| it.id), self.records.get(key)?.revision);
-        earlier
-            .filter(|it| it.reopening == reopening)
-            .or(Some(Confirmation { reopening, revision }))
+        let mark = earlier.and_then(|it| it.mark).filter(|&it| self.generations.has(it));
+        let mark =
+            mark.or(self.generations.current().map(|generation| Mark { generation, revision }));
+        let revision =
+            earlier.filter(|it| it.reopening == reopening).map_or(revision, |it| it.revision);
+        Some(Confirmation { reopening, revision, mark })
     }
 
-    /// Whether a reopening has gone on from before that confirmation, or from another history.
-    pub fn has_undone(&self, Confirmation { reopening, revision }: Confirmation) -> bool {
+    /// Whether the register has gone on from before that confirmation, or from another history.
+    pub fn has_undone(&self, Confirmation { reopening, revision, mark }: Confirmation) -> bool {
+        if mark.is_some_and(|it| !self.generations.has(it)) {
+            return true;
+        }
         let mut ids = [None].into_iter().chain(self.reopenings.iter().map(|it| Some(it.id)));
         let next = ids.position(|it| it == reopening);
         next.is_none_or(|it| self.reopenings.get(it).is_some_and(|it| it.kept < revision))

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use driftline_core::ProcessId;
 use driftline_node::control::Refusal;
 use driftline_node::register::Error;
-use tracing::error;
+use tracing::{error, warn};
 
 use super::caller::{Caller, FoundCaller};
 use super::facts::Fact;
@@ -447,12 +447,20 @@ impl Entry {
         let is_foreign = (self.record.register != Some(reading.identity) || is_undone)
             && matches!(self.standing, Standing::Stored | Standing::Confirmed);
         let is_free = fact.is_none_or(|it| it.desired.is_removed && it.desired.id != ours.id);
+        // A register that has gone back may have an earlier service of the name.
+        let yields = |it: &Fact| it.yields_to(ours) || is_undone && ours.id > it.desired.id;
         let mut next = match self.standing {
             Standing::Over => return None,
             Standing::Claimed(Start::New) if is_free && !ours.is_removed => {
                 Fact::after(fact, ours, is_tied)
             }
-            _ if is_foreign && fact.is_none_or(|it| it.yields_to(ours)) => {
+            _ if is_foreign && fact.is_none_or(yields) => {
+                if self.record.register.is_some() && !ours.is_removed {
+                    warn!(
+                        "the register has lost the service `{}`, which this node puts back",
+                        self.record.key.name
+                    );
+                }
                 let same = fact.filter(|it| it.desired.id == ours.id).cloned();
                 let first = || Fact::after(fact, ours, is_tied || self.has_caller);
                 let known = same.as_ref().map(|it| it.desired.editions).unwrap_or_default();
@@ -464,8 +472,9 @@ impl Entry {
         if ours.is_removed {
             next.change(ours);
         } else if next.is_live(ours.id) {
-            // A register that has gone back would name an edition that the copies have deleted.
+            // A register that has gone back would undo a scaling, and name an edition that the copies have deleted.
             if matches!(self.standing, Standing::Stored | Standing::Confirmed) {
+                next.change(ours);
                 next.desired.editions = next.desired.editions.max(ours.editions);
             }
             // Until one that came first is imported, the fact may lack that the service is attached.

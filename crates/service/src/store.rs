@@ -8,11 +8,13 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 
-use driftline_node::register::Revision;
+use driftline_codec::Since;
+use driftline_node::register::{Mark, Revision};
 use driftline_node::users::Owner;
 use mio::Waker;
 use serde::{Deserialize, Serialize};
 use tracing::error;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::caller::Caller;
 use super::{Desired, Edition, Editions, Key, Purge, Spec};
@@ -24,11 +26,16 @@ const FORMAT: u32 = 1;
 #[derive(Deserialize)]
 struct Heading {
     format: Option<u32>,
+    /// The file ends with a checksum of all before that, which earlier releases pass over.
+    #[serde(default)]
+    has_checksum: bool,
 }
 
 #[derive(Serialize)]
 struct Headed<'a> {
     format: u32,
+    #[serde(with = "Since::<51>")]
+    has_checksum: bool,
     #[serde(flatten)]
     record: &'a Record,
 }
@@ -58,6 +65,9 @@ pub(super) struct Confirmation {
     /// See `Reopening::id`.
     pub reopening: Option<u64>,
     pub revision: Revision,
+    /// A point at which the register had the service. In a history without that, its absence is no removal.
+    #[serde(default, with = "Since::<51>")]
+    pub mark: Option<Mark>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,14 +203,20 @@ impl Store {
 }
 
 fn encode(record: &Record) -> io::Result<Vec<u8>> {
-    rmp_serde::to_vec_named(&Headed { format: FORMAT, record }).map_err(io::Error::other)
+    let headed = Headed { format: FORMAT, has_checksum: true, record };
+    let body = rmp_serde::to_vec_named(&headed).map_err(io::Error::other)?;
+    Ok([&body[..], &xxh3_64(&body).to_le_bytes()].concat())
 }
 
 fn decode(bytes: &[u8]) -> io::Result<Record> {
+    let is_whole = |(body, sum): (_, &_)| xxh3_64(body) == u64::from_le_bytes(*sum);
     match rmp_serde::from_slice(bytes).map_err(io::Error::other)? {
-        Heading { format: Some(format) } if format > FORMAT => Err(io::Error::other(format!(
+        Heading { format: Some(format), .. } if format > FORMAT => Err(io::Error::other(format!(
             "it has format {format}, and this release reads only format {FORMAT}; run the release that wrote it"
         ))),
+        Heading { has_checksum: true, .. } if !bytes.split_last_chunk().is_some_and(is_whole) => {
+            Err(io::Error::other("it is damaged"))
+        }
         _ => rmp_serde::from_slice(bytes).map_err(io::Error::other),
     }
 }
@@ -252,7 +268,21 @@ mod tests {
         let record = Record::new(Key { owner: 0, name: "web".into() }, desired, None);
         assert_eq!(decode(&encode(&record).unwrap()).unwrap(), record);
         assert_eq!(decode(&rmp_serde::to_vec_named(&record).unwrap()).unwrap(), record);
-        let later = rmp_serde::to_vec_named(&Headed { format: 2, record: &record }).unwrap();
+        let later =
+            rmp_serde::to_vec_named(&Headed { format: 2, has_checksum: false, record: &record })
+                .unwrap();
         assert!(decode(&later).unwrap_err().to_string().contains("it has format 2"));
+    }
+
+    #[test]
+    fn no_flipped_bit_changes_what_a_file_says_and_an_earlier_release_can_read_it() {
+        let record = Record::new(Key { owner: 0, name: "web".into() }, Desired::new(1, 3), None);
+        let file = encode(&record).unwrap();
+        assert_eq!(rmp_serde::from_slice::<Record>(&file).unwrap(), record);
+        for bit in 0..8 * file.len() {
+            let mut file = file.clone();
+            file[bit / 8] ^= 1 << (bit % 8);
+            assert!(decode(&file).ok().is_none_or(|it| it == record), "bit {bit}");
+        }
     }
 }

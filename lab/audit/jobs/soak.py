@@ -62,7 +62,10 @@ class Soak:
             if fault in ("kill", "restart-arbiter"):
                 machines.kill([victim] if fault == "kill" else MEMBERS)
                 time.sleep(seconds)
-                machines.start(empty_disks=dice.random() < 0.5)
+                machines.start(empty_disks=(is_empty := dice.random() < 0.5))
+                if is_empty and fault == "restart-arbiter":
+                    # The nodes have seen a later register, so it stays closed until an operator has spoken.
+                    wait_until(lambda: "is open" in self._call("reopen-register").stdout, 30, 0.5)
             elif fault in ("pause", "arbiter"):
                 machines.pause(paused := [victim] if fault == "pause" else MEMBERS)
                 time.sleep(seconds)

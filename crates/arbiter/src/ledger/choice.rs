@@ -10,7 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{Roster, Store};
 use crate::protocol::{Offer, reads};
+use crate::register::contents::Contents;
 use crate::register::{Key, Table};
+
+/// Members of earlier releases know nothing of a node's `Memory`, and every member must apply a command alike.
+pub const FIRST_WITH_WITNESSES: u8 = 51;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Choice {
@@ -56,10 +60,14 @@ impl Choice {
     fn recall(&mut self, roster: &Roster, store: &Store) {
         let is_due = self.version.is_some() && !self.is_settled;
         let Some(contents) = store.contents().filter(|_| is_due) else { return };
-        let stored = contents.records.get(&key()).and_then(|it| it.value.first().copied());
-        let usable = stored.filter(|&it| reads(self.members_newest, it) && roster.all_read(it));
+        let usable =
+            stored(contents).filter(|&it| reads(self.members_newest, it) && roster.all_read(it));
         (self.version, self.is_settled) = (usable.or(self.version), true);
     }
+}
+
+pub fn stored(contents: &Contents) -> Option<u8> {
+    contents.records.get(&key())?.value.first().copied()
 }
 
 fn key() -> Key {

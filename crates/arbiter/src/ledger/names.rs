@@ -47,8 +47,15 @@ impl Names {
         })
     }
 
-    pub fn keep(&mut self, name: String, binding: Binding, node: NodeId) -> Answer {
-        if !self.bound.contains_key(&name) && !self.count_new(&name) {
+    /// A user's share depends on who came first, so a name that `is_reclaimed` is not held to that.
+    pub fn keep(
+        &mut self,
+        name: String,
+        binding: Binding,
+        node: NodeId,
+        is_reclaimed: bool,
+    ) -> Answer {
+        if !self.bound.contains_key(&name) && !self.count_new(&name, is_reclaimed) {
             return Answer::Unavailable;
         }
         let bound = self.bound.entry(name.clone()).or_insert(Bound { binding, keepers: vec![] });
@@ -75,14 +82,14 @@ impl Names {
     }
 
     /// Says whether there is room for it.
-    fn count_new(&mut self, name: &str) -> bool {
+    fn count_new(&mut self, name: &str, is_reclaimed: bool) -> bool {
         if self.bound.len() >= NAMES_MAX {
             return false;
         }
         let Some(user) = user_of(name) else { return true };
         let count = self.counts.get(&user).copied().unwrap_or(0);
         let has_room = count < NAMES_OF_A_USER_MAX
-            && Shares::of(NAMES_MAX as u64).has_one_for(count, self.of_users);
+            && (is_reclaimed || Shares::of(NAMES_MAX as u64).has_one_for(count, self.of_users));
         if has_room {
             self.counts.insert(user, count + 1);
             self.of_users += 1;
@@ -121,7 +128,7 @@ mod tests {
         let (mut names, node) = (Names::default(), NodeId(1));
         let binding = Binding::Fifo(InboxId(Id { birth: node, serial: 1 }));
         let keeps = |names: &mut Names, name: &str| {
-            names.keep(name.into(), binding, node) != Answer::Unavailable
+            names.keep(name.into(), binding, node, false) != Answer::Unavailable
         };
         assert!((0..NAMES_OF_A_USER_MAX).all(|index| keeps(&mut names, &format!("~7/{index}"))));
         let kept = ["~7/more", "~7/0", "~70/more", "more"].map(|name| keeps(&mut names, name));
@@ -138,7 +145,7 @@ mod tests {
         let binding = Binding::Fifo(InboxId(Id { birth: node, serial: 1 }));
         let mut fill = |prefix: String| {
             let mut keeps = |index| {
-                names.keep(format!("{prefix}{index}"), binding, node) != Answer::Unavailable
+                names.keep(format!("{prefix}{index}"), binding, node, false) != Answer::Unavailable
             };
             (0..NAMES_OF_A_USER_MAX).take_while(|&index| keeps(index)).count()
         };

@@ -2,18 +2,23 @@
 //!
 //! A change is confirmed once most members have saved it. No member can tell that its own file is an old
 //! copy, so a new generation reads *every* member's, and goes on from the latest. That has each confirmed
-//! change for as long as any one disk does. See `journal/register.md`.
+//! change for as long as any one disk does. If none does, a node that has seen the change closes the register.
+//! See `journal/register.md`.
 
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use driftline_codec::Since;
 use serde::{Deserialize, Serialize};
 
+use super::choice;
 use crate::register::contents::{Contents, Found, Nodes};
 use crate::register::{
-    Error, Key, News, Operation, Outcome, Record, Reopening, Reply, Revision, Table, Value,
+    Error, Generations, Key, Mark, News, Operation, Outcome, Record, Reopening, Reply, Revision,
+    Table, Value,
 };
 
 /// Each change rewrites the whole file, and each new generation puts every file through etcd.
@@ -38,6 +43,12 @@ pub struct Store {
     last_changes: [Revision; Table::COUNT],
     /// For how long it has waited for members, and got no further.
     waiting_ticks: u64,
+    /// By the node's name, the latest that each has seen, until there are contents to hold it against.
+    #[serde(with = "Since::<51>")]
+    witnesses: BTreeMap<String, Mark>,
+    /// A node that has seen changes which the contents lack.
+    #[serde(with = "Since::<51>")]
+    contradicted_by: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,9 +74,10 @@ enum Phase {
 impl Store {
     pub fn new(members: &[SocketAddr]) -> Self {
         let member = |&address| Member { address, found: None, saved: Revision(0), trouble: None };
-        let (contents, last_changes, waiting_ticks) = Default::default();
-        let members = members.iter().map(member).collect();
-        Self { members, phase: Phase::Gathering, contents, last_changes, waiting_ticks }
+        let (contents, last_changes, waiting_ticks, witnesses, contradicted_by) =
+            Default::default();
+        let (members, phase) = (members.iter().map(member).collect(), Phase::Gathering);
+        Self { members, phase, contents, last_changes, waiting_ticks, witnesses, contradicted_by }
     }
 
     pub fn is_sound(&self) -> bool {
@@ -88,7 +100,52 @@ impl Store {
     }
 
     pub fn last_changes(&self) -> Option<[Revision; Table::COUNT]> {
-        (self.phase == Phase::Open).then_some(self.last_changes)
+        self.is_open().then_some(self.last_changes)
+    }
+
+    fn is_open(&self) -> bool {
+        self.phase == Phase::Open && self.contradicted_by.is_none()
+    }
+
+    fn generations(&self) -> Generations {
+        generations_of(&self.contents)
+    }
+
+    /// The latest point that any later generation must have, if this one's disks know of that.
+    pub fn mark(&self, generation: u64) -> Option<Mark> {
+        let (record, revision) = (self.contents.records.get(&Generations::key())?, self.durable());
+        let is_known =
+            record.revision <= revision && self.generations().current() == Some(generation);
+        (self.is_open() && is_known).then_some(Mark { generation, revision })
+    }
+
+    /// For a generation that began before the register had any record of them.
+    pub fn enter(&mut self, generation: u64) {
+        let earlier = self.generations();
+        if earlier.current() != Some(generation) {
+            let all = earlier.followed_by(generation, self.contents.revision);
+            self.keep(Generations::key(), &all.encode());
+        }
+    }
+
+    pub fn on_witness(&mut self, node: &str, seen: Mark, generation: u64) {
+        self.witnesses.insert(node.to_owned(), seen);
+        self.hear_witnesses(generation);
+    }
+
+    pub fn forget_witnesses(&mut self) {
+        (self.witnesses, self.contradicted_by) = Default::default();
+    }
+
+    fn hear_witnesses(&mut self, generation: u64) {
+        if self.phase == Phase::Gathering {
+            return;
+        }
+        let (all, generations) = (std::mem::take(&mut self.witnesses), self.generations());
+        let is_reopened = self.contents.records.contains_key(&Reopening::key(generation));
+        if !is_reopened && self.contradicted_by.is_none() {
+            self.contradicted_by = all.into_iter().find(|it| !generations.has(it.1)).map(|it| it.0);
+        }
     }
 
     pub fn news_for(&self, node: &str) -> Option<News> {
@@ -101,14 +158,16 @@ impl Store {
         Some(format!("it cannot save the register: {}", self.members.get(seat)?.trouble.as_ref()?))
     }
 
-    /// `lineage` is for a register that no disk has.
-    pub fn on_found(&mut self, seat: usize, found: Found, lineage: u64) {
+    /// A register that no disk has takes the `generation` for its lineage.
+    pub fn on_found(&mut self, seat: usize, found: Found, generation: u64) {
         let is_wanted = self.phase == Phase::Gathering;
         let Some(member) = self.members.get_mut(seat).filter(|_| is_wanted) else { return };
         member.found = Some(if is_sound(&found) { found } else { Found::Damaged });
         if self.doubt().is_none() {
             let latest = self.files().max_by_key(|it| it.revision).filter(|it| is_used(it));
-            self.settle(latest.cloned().unwrap_or(Contents { lineage, ..Contents::default() }));
+            let new = Contents { lineage: generation, ..Contents::default() };
+            self.settle(latest.cloned().unwrap_or(new), generation);
+            self.hear_witnesses(generation);
         }
     }
 
@@ -160,6 +219,12 @@ impl Store {
 
     /// Why it takes no change, if that is so and is more than a moment's wait.
     pub fn refusal(&self) -> Option<String> {
+        if let Some(node) = &self.contradicted_by {
+            return Some(format!(
+                "`{node}` has seen changes that no member's file has, so all those files are old or new; put later \
+                 ones back and restart the members, or `driftline reopen-register` goes on without those changes"
+            ));
+        }
         let troubled = self.members.iter().filter(|it| it.trouble.is_some()).count();
         if self.waiting_ticks < PATIENCE_TICKS && self.members.len() - troubled >= self.majority() {
             return None;
@@ -177,11 +242,11 @@ impl Store {
     }
 
     /// The outcome may be given only once the revision that comes with it is durable.
-    pub fn operate(&mut self, operation: Operation, lineage: u64) -> (Outcome, Revision) {
+    pub fn operate(&mut self, operation: Operation, generation: u64) -> (Outcome, Revision) {
         let Some(table) = operation.key().map(|it| it.table as usize) else {
-            return self.reopen(lineage);
+            return self.reopen(generation);
         };
-        let is_open = self.phase == Phase::Open;
+        let is_open = self.is_open();
         let needs_no_disk =
             is_open && operation.is_a_read() && self.last_changes[table] <= self.durable();
         let outcome = match self.refusal().filter(|_| !needs_no_disk) {
@@ -284,9 +349,11 @@ impl Store {
         ))
     }
 
-    /// Goes on from the latest file of the lineage that most have.
+    /// Goes on from the latest file of the lineage that most have, of those that no other has gone on from.
     fn reopen(&mut self, lineage: u64) -> (Outcome, Revision) {
-        if self.phase != Phase::Gathering {
+        if self.contradicted_by.is_some() {
+            return self.overrule_witnesses(lineage);
+        } else if self.phase != Phase::Gathering {
             return (Ok(Reply::Conflict(None)), Revision(0));
         }
         // The members that run may have yet to show their files.
@@ -294,20 +361,45 @@ impl Store {
         if self.refusal().is_none() || shown < self.majority() {
             return (Err(Error::Unavailable), Revision(0));
         }
-        let best = self.files().max_by_key(|it| (self.files_like(it), it.revision));
+        // Members that were off at an earlier reopening may be the many, and still have the lineage that it left.
+        let is_left = |file: &Contents| {
+            let mut others = self.files().filter(|it| it.lineage != file.lineage);
+            others.any(|it| generations_of(it).follow(&generations_of(file)))
+        };
+        let best = self.files().max_by_key(|it| (!is_left(it), self.files_like(it), it.revision));
         let best = best.cloned().unwrap_or_default();
         let kept = best.revision;
-        self.settle(Contents { lineage, ..best });
+        self.settle(Contents { lineage, ..best }, lineage);
+        self.forget_witnesses();
         let reopening = Reopening { id: lineage, kept, at: self.contents.revision };
         self.contents.records.extend([reopening.to_record()]);
         let opened = Revision(self.contents.revision.0 + 1);
         (Ok(Reply::Changed(opened)), opened)
     }
 
-    fn settle(&mut self, contents: Contents) {
+    fn overrule_witnesses(&mut self, generation: u64) -> (Outcome, Revision) {
+        if self.phase != Phase::Open {
+            return (Err(Error::Unavailable), Revision(0));
+        }
+        let (kept, at) = (self.generations().kept(), self.next_revision());
+        self.contents.records.extend([Reopening { id: generation, kept, at }.to_record()]);
+        self.last_changes = [at; Table::COUNT];
+        self.forget_witnesses();
+        (Ok(Reply::Changed(at)), at)
+    }
+
+    fn settle(&mut self, contents: Contents, generation: u64) {
+        let kept = contents.revision;
         let latest = self.files().map(|it| it.revision).max().unwrap_or_default();
         let latest = if is_used(&contents) { latest.0 } else { 0 };
         self.contents = Contents { revision: Revision((latest / EPOCH + 1) * EPOCH), ..contents };
+        // A member of the release before would choose the same contents, and leave this out.
+        if choice::stored(&self.contents) >= Some(choice::FIRST_WITH_WITNESSES) {
+            let value = self.generations().followed_by(generation, kept).encode();
+            let record =
+                Record { value, revision: self.contents.revision, user: None, while_kept: None };
+            self.contents.records.insert(Generations::key(), record);
+        }
         (self.phase, self.waiting_ticks) = (Phase::Settling, 0);
         self.members.iter_mut().for_each(|it| (it.found, it.saved) = (None, Revision(0)));
     }
@@ -328,6 +420,10 @@ impl Store {
     fn majority(&self) -> usize {
         self.members.len() / 2 + 1
     }
+}
+
+fn generations_of(contents: &Contents) -> Generations {
+    Generations::from_record(contents.records.get(&Generations::key()))
 }
 
 /// A first generation that died while it was settling has left files that say nothing.

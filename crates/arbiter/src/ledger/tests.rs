@@ -20,6 +20,16 @@ fn first() -> Ledger {
 }
 
 fn register(ledger: &mut Ledger, node: u64, serial: u64, returning: bool) {
+    register_with(ledger, node, serial, returning, None);
+}
+
+fn register_with(
+    ledger: &mut Ledger,
+    node: u64,
+    serial: u64,
+    returning: bool,
+    memory: Option<Memory>,
+) -> ToNode {
     let (id, address) = (NodeId(node), ([127, 0, 0, 1], 1).into());
     let entry = Entry {
         id,
@@ -35,8 +45,13 @@ fn register(ledger: &mut Ledger, node: u64, serial: u64, returning: bool) {
         entry,
         serial: Serial(serial),
         returning,
-        offer: Offer::ours(returning),
-    });
+        offer: Offer {
+            preferred: driftline_codec::Version::newest().number(),
+            ..Offer::ours(returning)
+        }
+        .at_this_member(),
+        memory,
+    })
 }
 
 fn pass(ledger: &mut Ledger, ticks: u64) {
@@ -240,4 +255,96 @@ fn a_node_is_missing_from_the_end_of_its_lease_until_it_is_back_replaced_or_dead
     register(&mut replaced, 3, 1, false);
     dead.obey(Command::DeclareDead(NodeId(1)));
     assert!([back, replaced, dead].iter().all(|it| it.missing().is_empty()));
+}
+
+#[test]
+fn free_names_are_held_until_each_node_of_the_last_generation_has_claimed_its_own() {
+    let mut ledger = Ledger::new(7, &[MEMBER]);
+    let ToNode::Standing(entered) = register_with(&mut ledger, 1, 1, true, Some(Memory::default()))
+    else {
+        panic!()
+    };
+    for _ in 0..10 * LEASE_TICKS {
+        ledger.obey(Command::Renew(NodeId(1)));
+        pass(&mut ledger, 1);
+        assert_eq!(ask(&mut ledger, 1, 2, resolve()), Answer::Unavailable);
+    }
+    let mut dead = ledger.clone();
+    pass(&mut dead, LEASE_TICKS);
+    assert_eq!(ask(&mut dead, 2, 1, resolve()), Answer::Unbound);
+
+    register_with(&mut ledger, 1, 3, true, Some(Memory { reclaimed: entered, register: None }));
+    // Its names have been free already.
+    register_with(&mut ledger, 2, 1, true, Some(Memory::default()));
+    assert_eq!(ask(&mut ledger, 1, 4, resolve()), Answer::Unbound);
+}
+
+/// Returns what its disk then has.
+fn save(ledger: &mut Ledger) -> Found {
+    for _ in 0..4 {
+        let revision = ledger.store.contents().unwrap().revision;
+        ledger.apply(vec![Command::Saved { seat: 0, result: Ok(revision) }]);
+    }
+    Found::Contents(ledger.store.contents().unwrap().clone().into())
+}
+
+/// A generation on this file, to which a node comes back before the file is read, or after.
+fn follow(generation: u64, found: &Found, seen: Option<Mark>, is_node_first: bool) -> Ledger {
+    let mut ledger = Ledger::new(generation, &[MEMBER]);
+    for is_nodes_turn in [is_node_first, !is_node_first] {
+        if is_nodes_turn {
+            register_with(
+                &mut ledger,
+                1,
+                1,
+                true,
+                Some(Memory { register: seen, reclaimed: None }),
+            );
+        } else {
+            ledger.apply(vec![Command::Found { seat: 0, found: found.clone() }]);
+        }
+    }
+    save(&mut ledger);
+    ledger
+}
+
+fn operate(ledger: &mut Ledger, operation: Operation) -> register::Outcome {
+    ledger.store.operate(operation, ledger.generation).0
+}
+
+#[test]
+fn a_node_that_has_seen_a_later_register_closes_this_one_until_it_is_reopened() {
+    let cordon = || Key::new(Table::Cordons, "n1");
+    let mut ledger = follow(7, &Found::Nothing, None, true);
+    let (backup, early) = (save(&mut ledger), ledger.mark());
+    let set = Operation::Set { key: cordon(), expect: Expect::Any, value: Value::new(Vec::new()) };
+    operate(&mut ledger, set).unwrap();
+    let (latest, late) = (save(&mut ledger), ledger.mark());
+    // It has the same revisions as a generation that goes on from the backup.
+    let later = follow(8, &latest, late, true).mark();
+    assert!([early, late, later].iter().all(Option::is_some));
+
+    for is_node_first in [true, false] {
+        for (found, seen) in [(&backup, early), (&latest, early), (&latest, late)] {
+            assert_eq!(follow(9, found, seen, is_node_first).store.refusal(), None);
+        }
+        for (found, seen) in [(&backup, late), (&backup, later), (&Found::Nothing, early)] {
+            let mut ledger = follow(9, found, seen, is_node_first);
+            let read = operate(&mut ledger, Operation::Get(cordon()));
+            assert!(matches!(read, Err(register::Error::Closed(_))) && ledger.mark().is_none());
+            assert!(follow(10, &save(&mut ledger), seen, true).store.refusal().is_some());
+
+            operate(&mut ledger, Operation::Reopen).unwrap();
+            register_with(
+                &mut ledger,
+                1,
+                2,
+                true,
+                Some(Memory { register: seen, reclaimed: None }),
+            );
+            let file = save(&mut ledger);
+            assert!(operate(&mut ledger, Operation::Get(cordon())).is_ok());
+            assert_eq!(follow(10, &file, ledger.mark(), true).store.refusal(), None);
+        }
+    }
 }

@@ -108,6 +108,8 @@ impl Directory {
         let [file, draft, replaced] = [FILE, DRAFT, REPLACED].map(|it| self.path.join(it));
         if self.lineage != Some(contents.lineage) && file.exists() {
             fs::copy(&file, &replaced)?;
+            // The rename below destroys the original.
+            [&replaced, &self.path].into_iter().try_for_each(|it| File::open(it)?.sync_all())?;
             tracing::warn!("the register goes on without this member's copy, now {replaced:?}");
         }
         let mut new =

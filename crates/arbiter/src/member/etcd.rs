@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -12,6 +12,7 @@ use std::sync::Arc;
 use rustix::process::{
     Signal, geteuid, getpid, getppid, set_parent_process_death_signal, setpriority_process,
 };
+use walkdir::WalkDir;
 
 use crate::Error;
 use crate::channel::REQUEST_BYTES_MAX;
@@ -20,8 +21,10 @@ use crate::service::BATCH_MAX;
 use crate::wire::member::Incarnation;
 
 const CLIENT_SOCKET: &str = "client:0";
-/// etcd cannot start without 64 MB for its log, and a few files.
-const ROOM_MIB: u64 = 72;
+/// etcd starts with two logs of 64 MB and a few files, and dies at its first change of log unless it can make a third.
+pub const ROOM_TO_START_MIB: u64 = 192;
+/// It deletes old logs only every 30 s, and every member writes the same, so all would run out together.
+pub const ROOM_TO_LAST_MIB: u64 = 512;
 const ROOM_FILES: u64 = 32;
 
 const FLAGS: &[&str] = &[
@@ -84,18 +87,21 @@ pub fn check_is_suitable(program: &Path) -> io::Result<()> {
     })
 }
 
-/// Says why etcd cannot make a new file for its log there, if the disk is the reason.
-pub fn lack_of_room(directory: &Path) -> Option<String> {
+/// Says why the disk cannot give a member's data directory so much room, with what that has now.
+pub fn lack_of_room(directory: &Path, wanted_mib: u64) -> Option<String> {
     let disk = rustix::fs::statvfs(directory).ok()?;
     // Root may use the blocks that are kept from other users.
     let blocks = if geteuid().is_root() { disk.f_bfree } else { disk.f_bavail };
-    let (free, directory) = (blocks.saturating_mul(disk.f_frsize) >> 20, directory.display());
+    let files = WalkDir::new(directory).into_iter().filter_map(|it| it.ok()?.metadata().ok());
+    let own: u64 = files.map(|it| it.blocks() * 512).sum();
+    let free = blocks.saturating_mul(disk.f_frsize);
+    let (room, directory) = (free.saturating_add(own).div_ceil(1 << 20), directory.display());
     // A file system that has no limit on its files, or on its size, gives zero for that.
     if disk.f_files > 0 && disk.f_favail < ROOM_FILES {
         return Some(format!("the disk of {directory} can take no more files"));
     }
-    (disk.f_blocks > 0 && free < ROOM_MIB)
-        .then(|| format!("{directory} has {free} MiB free, and etcd needs {ROOM_MIB}"))
+    (disk.f_blocks > 0 && room < wanted_mib)
+        .then(|| format!("{directory} has room for {room} MiB, and etcd needs {ROOM_TO_LAST_MIB}"))
 }
 
 impl Installation {
@@ -111,6 +117,11 @@ impl Installation {
         let was_used = data_dir.join("lock").exists();
         let prepare = || {
             fs::create_dir_all(&data_dir)?;
+            // Any of them may be new, and the register's file lasts only if they do. One that cannot be opened is not new.
+            let whole = data_dir.canonicalize()?;
+            for parent in whole.ancestors().skip(1).filter_map(|it| File::open(it).ok()) {
+                parent.sync_all().ok();
+            }
             let lock = File::create(data_dir.join("lock"))?;
             lock.try_lock().map_err(|_| io::Error::other("another member is using it"))?;
             if homes.exists() {

@@ -8,7 +8,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::etcd::{Etcd, Installation, Origin, lack_of_room};
+use super::etcd::{Etcd, Installation, Origin, ROOM_TO_START_MIB, lack_of_room};
 use super::policy::{Policy, ROUND, Step, is_majority};
 use super::tenure::Tenure;
 use super::tunnel::Tunnels;
@@ -95,9 +95,9 @@ impl Supervisor {
         self.review();
         // The task that has just been aborted keeps its directory, and that takes room.
         sleep(ROUND).await;
-        let Some(reason) = lack_of_room(&self.member.data_dir) else { return };
+        let Some(reason) = lack_of_room(&self.member.data_dir, ROOM_TO_START_MIB) else { return };
         tracing::error!("this member waits for room: {reason}");
-        while lack_of_room(&self.member.data_dir).is_some() {
+        while lack_of_room(&self.member.data_dir, ROOM_TO_START_MIB).is_some() {
             sleep(ROUND).await;
             // A founding that it misses is old news by the time that there is room.
             while self.offered.try_recv().is_ok() {}

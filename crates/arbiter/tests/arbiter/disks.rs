@@ -58,6 +58,8 @@ fn full_disks_close_the_register_until_there_is_room() {
     }
     rig.start_again();
     rig.await_members(0..3);
+    // etcd starts in this room, and would run out of it later.
+    assert!(rig.survey().disk_trouble.is_some_and(|it| it.contains("needs 512")));
     let node = rig.node("a");
     node.operate(set("early", Expect::Any, b""));
     // Only the register's saves are to fail, and not etcd's own writes.
@@ -77,7 +79,11 @@ fn full_disks_close_the_register_until_there_is_room() {
     });
     assert!(reason.contains("No space left"), "{reason}");
     let survey = rig.survey();
-    assert!(survey.register_closed.is_some() && survey.disk_trouble.is_some(), "{survey:?}");
+    assert!(
+        survey.register_closed.is_some()
+            && survey.disk_trouble.as_ref().is_some_and(|it| !it.contains("needs 512")),
+        "{survey:?}"
+    );
     for disk in &disks {
         run(Command::new("mount").args(["-o", "remount,nr_inodes=1000"]).arg(disk));
     }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::fs;
 
-use driftline_arbiter::register::{Error, Expect, Key, Operation, Reply, Table, Value};
+use driftline_arbiter::register::{
+    Error, Expect, Generations, Key, Operation, Reply, Table, Value,
+};
 use driftline_core::Duty;
 
 use crate::named;
@@ -27,7 +29,8 @@ pub fn set(name: &str, expect: Expect, bytes: &[u8]) -> Operation {
 
 pub fn list(node: &Node) -> BTreeMap<String, Vec<u8>> {
     let Reply::Listed(records) = node.operate(Operation::List(key(""))) else { panic!() };
-    records.into_iter().map(|(name, record)| (name, record.value)).collect()
+    let records = records.into_iter().filter(|it| it.0 != Generations::NAME);
+    records.map(|(name, record)| (name, record.value)).collect()
 }
 
 pub fn await_refusal(node: &Node) -> String {

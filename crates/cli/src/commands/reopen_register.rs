@@ -17,7 +17,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// member's file, and `driftline status` says which it lacks. Start that member if you can. If its disk
 /// is gone for good, this opens the register with the latest of the other files. That loses nothing,
 /// unless one of those is empty or an old copy: the last changes to services, jobs and cordons may then
-/// be undone.
+/// be undone. It is closed too if a node has seen changes that no file has, as after a restore from a backup.
+/// This then lets the nodes put their services and cordons back.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   driftline reopen-register")]

@@ -1,6 +1,7 @@
 //! The health and metrics of one member of the arbiter. It is ready while it can decide something.
 
 use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use driftline_arbiter::survey;
@@ -9,11 +10,15 @@ use super::Reading;
 use super::exposition::Exposition;
 use crate::options::Certificates;
 
-pub fn watch(member: SocketAddr, certificates: Certificates) -> impl FnMut() -> Reading {
+pub fn watch(
+    member: SocketAddr,
+    certificates: Arc<Mutex<Certificates>>,
+) -> impl FnMut() -> Reading {
     move || {
         let mut metrics = Exposition::default();
         // Read each time, since they may have been rotated.
-        let ask = || -> Result<_> { Ok(survey(&[member], &certificates.clone().load()?)?) };
+        let certificates = certificates.lock().expect("no holder panics").clone();
+        let ask = || -> Result<_> { Ok(survey(&[member], &certificates.load()?)?) };
         let ready = ask().map_err(|error| error.to_string()).map(|survey| {
             metrics.one("arbiter_nodes", "Nodes in the roster.", survey.roster.len());
             metrics.one(

@@ -283,3 +283,51 @@ fn the_shells_and_man_accept_what_is_made_for_them() {
     let page = fs::read_to_string(sandbox.path().join("man/driftline-node.1")).unwrap();
     accepts("MANWIDTH=100 man --local-file - | grep DRIFTLINE_BUDGET", &page);
 }
+
+#[test]
+fn no_second_node_uses_a_state_directory_and_up_takes_none_from_its_caller() {
+    let Service { sandbox, .. } = &Service::start("--state-dir state", &[]);
+    sandbox.ok("certs --out cluster/pki second");
+    let second = "--name second --cert cluster/pki/second.pem --key cluster/pki/second.key";
+    let second = format!("node --config node.toml --state-dir state {second}");
+    sandbox.fails(&second, 1, &["another node is using the `state-dir`"]);
+
+    let (trial, state) = (Sandbox::new(), sandbox.path().join("state"));
+    trial.write("real.toml", &format!("[node]\nstate-dir = '{}'", state.display()));
+    let mut up = trial.command("up --detach --nodes 2");
+    let up = up
+        .env("DRIFTLINE_CONFIG", trial.path().join("real.toml"))
+        .env("DRIFTLINE_STATE_DIR", state)
+        .output()
+        .unwrap();
+    assert!(up.status.success(), "{up:?}");
+}
+
+#[test]
+fn a_member_reloads_the_certificate_that_its_file_names_now() {
+    let sandbox = Sandbox::new();
+    sandbox.ok("certs --out pki arbiter");
+    let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let settings = format!(
+        "[arbiter]\nlisten = '{port}'\nmembers = ['{port}']\ndata-dir = 'data'\n\
+         cacert = 'pki/ca.pem'\ncert = 'pki/arbiter.pem'\nkey = 'pki/arbiter.key'\n"
+    );
+    sandbox.write("member.toml", &settings);
+    let log = sandbox.path().join("log");
+    let mut member = sandbox.command("arbiter --config member.toml");
+    let mut member =
+        member.env_remove("RUST_LOG").stderr(File::create(&log).unwrap()).spawn().unwrap();
+    let logs =
+        |phrase| eventually(phrase, || std::fs::read_to_string(&log).unwrap().contains(phrase));
+    logs("has started");
+    sandbox.write("member.toml", &settings.replace("arbiter.pem", "renewed.pem"));
+    let signal = |it| kill_process(Pid::from_child(&member), it).unwrap();
+    signal(Signal::HUP);
+    logs("renewed.pem");
+    std::fs::rename(sandbox.path().join("pki/arbiter.pem"), sandbox.path().join("pki/renewed.pem"))
+        .unwrap();
+    signal(Signal::HUP);
+    logs("reloaded the certificates");
+    signal(Signal::TERM);
+    assert!(member.wait().unwrap().success());
+}

@@ -16,9 +16,16 @@ pub(super) struct Registrar {
     heard: Option<bool>,
     saving: Saving,
     errands: Vec<(Asker, Pending, Wording)>,
+    /// The count of the node's last entry into the roster, until the arbiter is told that it has its names back.
+    pub reclaiming: Option<u64>,
 }
 
 impl Registrar {
+    /// The node may have entered the roster anew while it was joining.
+    pub fn new(reentries: u64) -> Self {
+        Self { reclaiming: Some(reentries), ..Self::default() }
+    }
+
     pub fn awaits_cordon(&self) -> bool {
         self.is_cordoned.is_none()
     }
@@ -61,6 +68,12 @@ impl Daemon {
     pub(super) fn retry_saving_cordon(&mut self) {
         if let (Saving::Failed, Some(it)) = (&self.registrar.saving, self.registrar.is_cordoned) {
             self.save_cordon(it);
+        }
+    }
+
+    pub(super) fn report_reclaimed_names(&mut self) {
+        if let Some(reentries) = self.registrar.reclaiming.take_if(|_| !self.core.is_reclaiming()) {
+            self.arbiter.on_reclaimed(reentries);
         }
     }
 

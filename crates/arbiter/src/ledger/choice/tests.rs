@@ -42,7 +42,8 @@ impl Arbiter {
             duty: Default::default(),
         };
         let offer = Offer { newest, preferred: newest.min(self.1), members_newest: self.1 };
-        let command = Command::Register { entry, serial: Serial(1), returning: false, offer };
+        let command =
+            Command::Register { entry, serial: Serial(1), returning: false, offer, memory: None };
         matches!(self.0.apply(vec![command])[..], [ToNode::Standing(Some(_))])
     }
 

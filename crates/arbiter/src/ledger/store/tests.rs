@@ -316,3 +316,19 @@ fn users_leave_room_for_each_other_and_for_administrators() {
     assert!(fill(None) >= 128);
     assert!(world.store.contents.encode().len() <= BYTES_MAX);
 }
+
+#[test]
+fn a_second_reopening_goes_on_from_the_first_though_more_files_are_from_before_that() {
+    let mut world = World::new(5);
+    world.settle();
+    world.store.keep(Key::new(Table::Cluster, "protocol"), &[choice::FIRST_WITH_WITNESSES]);
+    world.store.enter(world.generation);
+    world.settle();
+    for (off, name) in [([3, 4], "between"), ([0, 1], "after")] {
+        (0..5).for_each(|at| world.seats[at].is_up = !off.contains(&at));
+        world.restart();
+        world.call(Operation::Reopen).unwrap();
+        world.set(name, Value::new(Vec::new())).unwrap();
+    }
+    assert_eq!(world.has("between"), Ok(true));
+}

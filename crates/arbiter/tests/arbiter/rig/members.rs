@@ -39,14 +39,15 @@ pub fn become_member_if_asked() {
     tracing_subscriber::fmt().with_ansi(false).with_writer(io::stderr).init();
     let members: Vec<SocketAddr> = members.iter().map(|member| member.parse().unwrap()).collect();
     let paths = CredentialPaths::in_directory(Path::new(directory), CERTIFICATE_NAME);
-    let result = run_member(MemberConfig {
+    let config = MemberConfig {
         listen: members[seat.parse::<usize>().unwrap()],
         members,
         data_dir: Path::new(directory).join(seat),
         etcd: "etcd".into(),
-        credentials: paths,
+        credentials: paths.clone(),
         is_new_cluster: is_new_cluster.parse().unwrap(),
-    });
+    };
+    let result = run_member(config, Box::new(move || Ok(paths.clone())));
     std::process::exit(result.inspect_err(|error| eprintln!("{error}")).is_err().into());
 }
 

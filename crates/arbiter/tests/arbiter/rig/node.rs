@@ -140,7 +140,10 @@ impl Node {
                 }
             }
             Event::Era(era) => assert_ne!(self.era.replace(era), Some(era)),
-            Event::Reregistered => self.reregistrations += 1,
+            Event::Reregistered(reentries) => {
+                self.reregistrations += 1;
+                self.client.on_reclaimed(reentries);
+            }
             Event::Answer { query, answer } => {
                 let earlier = self.answers.insert(query, Some(answer));
                 assert_eq!(earlier, Some(None), "{query:?} was answered twice");

@@ -18,6 +18,8 @@ crate::tests! {
     and_though_a_member_is_wiped_and_only_restored_nodes_run,
     a_register_that_is_reopened_from_an_old_file_costs_no_later_service,
     the_nodes_put_their_services_back_in_a_register_that_is_lost_whole,
+    and_in_one_whose_disks_all_come_back_from_a_backup,
+    even_if_no_node_has_run_since_before_that,
 }
 
 const NODES: usize = 6;
@@ -232,6 +234,7 @@ fn the_nodes_put_their_services_back_in_a_register_that_is_lost_whole() {
     rig.0.kill_arbiter();
     std::fs::remove_dir_all(rig.0.dir().join("arbiter")).unwrap();
     rig.0.restart_arbiter().unwrap();
+    reopen_when_contradicted(&rig);
     ok(&rig, "service scale echo 3");
     settled(&rig, 3, 1);
     echo(&open, b"after").unwrap();
@@ -243,6 +246,58 @@ fn the_nodes_put_their_services_back_in_a_register_that_is_lost_whole() {
     rig.0.restart(3).unwrap();
     eventually("its copy goes", || (!has_on_disk(&rig, 3)).then_some(()));
     assert_eq!(list(&rig).len(), 0);
+}
+
+/// A node that has run all along keeps the register closed until an administrator has spoken.
+fn reopen_when_contradicted(rig: &Rig) {
+    eventually("the register is closed", || {
+        let said = Machine::of(rig, 0).run("status").stdout;
+        String::from_utf8_lossy(&said).contains("has seen changes").then_some(())
+    });
+    assert!(ok(rig, "reopen-register").contains("is open"));
+}
+
+/// The backup has `a` with another count, an earlier `b`, and no `c`.
+fn restore_every_member(meanwhile: impl FnOnce(&Rig), afterwards: impl FnOnce(&Story)) {
+    let rig = start(NODES, ArbiterKind::Etcd);
+    let mut story = Story { rig, random: StdRng::seed_from_u64(1), map: Map::new() };
+    ["a", "b"].into_iter().for_each(|name| story.command(name, "serve"));
+    story.back_up();
+    [("b", "remove"), ("b", "serve"), ("c", "serve")]
+        .into_iter()
+        .for_each(|(name, verb)| story.command(name, verb));
+    ok(&story.rig, "service scale a 3");
+    story.map.entry("a").and_modify(|it| it.1 = 3);
+    story.check();
+
+    story.rig.0.kill_arbiter();
+    meanwhile(&story.rig);
+    for disk in NEAR.map(|node| story.rig.0.dir().join(format!("arbiter/arbiter{node}"))) {
+        copy_tree(&disk.with_extension("old"), &disk);
+    }
+    afterwards(&story);
+    eventually("the nodes put them back", || {
+        let listed = list(&story.rig);
+        let is_back = |it: &Value| {
+            story.map.values().any(|due| it["command"] == *due.0 && it["desired"] == due.1)
+        };
+        (listed.iter().filter(|it| is_back(it)).count() == NAMES.len()).then_some(())
+    });
+    story.check();
+}
+
+fn and_in_one_whose_disks_all_come_back_from_a_backup() {
+    restore_every_member(
+        |_| {},
+        |story| {
+            story.rig.0.restart_arbiter().unwrap();
+            reopen_when_contradicted(&story.rig);
+        },
+    );
+}
+
+fn even_if_no_node_has_run_since_before_that() {
+    restore_every_member(|rig| rig.0.kill_all(), |story| story.restart(&Vec::from_iter(0..NODES)));
 }
 
 fn copy_tree(from: &Path, to: &Path) {
