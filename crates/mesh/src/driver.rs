@@ -88,6 +88,11 @@ pub enum Order {
     Close { peer: NodeId, event: Option<PeerEvent> },
     /// Give the core the event, which is neither of those.
     Report { peer: NodeId, event: PeerEvent },
+    /// Give the core no frame of this peer's, until `Admit` or `release`. This node has stood still for so long
+    /// that the peer may have given it up, and then the loss must come first. A `Close` drops what is held.
+    Hold { peer: NodeId },
+    /// Give the core the frames that have been held, ahead of any later ones.
+    Admit { peer: NodeId },
     /// No node has had an answer from the peer since it went `absent`. Each repeat of a packet or a hello to it
     /// waits for as long as that has lasted, until this is taken back with `None`, or the link or the dial ends.
     Spare { peer: NodeId, absent: Option<crate::Time> },

@@ -46,6 +46,8 @@ impl Output {
             | Order::Close { peer, .. }
             | Order::Report { peer, .. }
             | Order::Spare { peer, .. }
+            | Order::Hold { peer }
+            | Order::Admit { peer }
             | Order::Test { peer, .. }
             | Order::Carry { peer, .. } => peer != node,
         });

@@ -2,8 +2,8 @@
 
 use std::mem::replace;
 
-use crate::driver::NodeId;
 use crate::driver::PeerEvent::*;
+use crate::driver::{NodeId, Order};
 use crate::limits::{DEADLINE, LAST_CALL, PROBE, SUSPICION, WAKING};
 use crate::output::Output;
 use crate::time::Time;
@@ -23,6 +23,8 @@ pub(crate) struct Watch {
     unused_since: Option<Time>,
     /// The core has asked for an answer to a probe that is sent at this time or later.
     questioned: Time,
+    /// The peer's frames are held until it answers a probe that is sent at this time or later.
+    held: Option<Time>,
     /// There is no verdict before this.
     reprieve: Time,
     /// The proof on which the peer has already had a reprieve, and whether that put its deadline off.
@@ -41,6 +43,7 @@ impl Watch {
             blocked: None,
             unused_since: is_unused.then_some(now),
             questioned: Time::LONG_AGO,
+            held: None,
             reprieve: now + LAST_CALL,
             reprieved_on: None,
         }
@@ -71,9 +74,26 @@ impl Watch {
         self.unused_since.is_some_and(|began| now.since(began) < DEADLINE)
     }
 
-    /// Only the peer's own answer ends a suspicion. Witnesses cannot know that it has given up.
+    /// Only the peer's own answer ends a suspicion or a hold. Witnesses cannot know that it has given up.
+    pub fn owes_answer(&self) -> bool {
+        self.suspected || self.held.is_some()
+    }
+
     pub fn awaits_answer(&self, answered: Time) -> bool {
-        self.suspected || self.is_questioned(answered)
+        self.owes_answer() || self.is_questioned(answered)
+    }
+
+    pub fn hold_frames(&mut self, now: Time, out: &mut Output) {
+        if self.held.replace(now).is_none() {
+            out.order(Order::Hold { peer: self.peer });
+        }
+    }
+
+    /// Ends a hold that began no later than `asked`.
+    pub fn admit_frames(&mut self, asked: Time, out: &mut Output) {
+        if self.held.take_if(|since| *since <= asked).is_some() {
+            out.order(Order::Admit { peer: self.peer });
+        }
     }
 
     pub fn is_questioned(&self, answered: Time) -> bool {

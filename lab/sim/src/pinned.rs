@@ -8,14 +8,12 @@ use crate::failure::Failure;
 
 /// Each with the words that its failure must have.
 pub const PINNED: &[(u64, &str)] = &[
-    // A write fails with no fault that explains it. Not traced.
-    (7_543, "got Unknown for Write"),
+    // A move's target wakes and asks after a writer. A tenth of all packets are lost, so the question and its answer take 0.7 s.
+    (8_338, "was still waiting"),
     // One cut gives way to another, and the loss comes 0.6 s late.
     (1_000_000_177, "was still waiting"),
     // Bytes that were kept for a sharer which was cut off are read after later ones. Each is read once.
     (5_700_004_046, "bytes were read out of order"),
-    // A node that has just started gives two peers up 4 s after they were cut off, under a `give-up` of 8 s.
-    (31_000_000_177, "got Unknown for Write"),
     // A socket still reports a dead node as unreachable after ten minutes, while one half waits for a verdict.
     (35_000_000_034, "was told that a node is unreachable"),
 ];

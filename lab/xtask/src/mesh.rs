@@ -17,7 +17,7 @@ pub struct Seeds {
     /// How many seeds to run.
     #[arg(long, default_value_t = 10_000)]
     seeds: u64,
-    /// The first seed.
+    /// The first seed. Those from 1000000000 on have 48 to 130 nodes, of which one has 40 peers.
     #[arg(long, default_value_t = 0, value_name = "SEED")]
     from: u64,
     /// Print every fault, frame and event. Best with one seed.

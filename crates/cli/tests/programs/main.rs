@@ -51,6 +51,7 @@ mod state;
 mod stdio;
 mod supervisors;
 mod temporary;
+mod waking;
 mod ways;
 mod whole_writes;
 

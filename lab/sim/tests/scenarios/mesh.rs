@@ -585,8 +585,40 @@ fn after_a_pause_beyond_the_deadline_the_loss_comes_before_any_frame() {
     m.strike(Fault::PowerLoss(0));
     run(&mut m, 5 * SECOND);
     m.heal(pause);
-    run(&mut m, 10 * MS);
+    // It asks for 250 ms first.
+    run(&mut m, 310 * MS);
     assert!(has_lost(&m, 1, 0) && m.waited(0, 1).is_some());
+}
+
+#[test]
+fn a_peer_that_has_given_a_paused_node_up_says_so_at_once_and_before_any_frame() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    let pause = m.strike(Fault::Pause(1));
+    m.send(0, 1, 8).unwrap();
+    run(&mut m, 5 * SECOND);
+    m.heal(pause);
+    run(&mut m, 10 * MS);
+    assert_eq!(told(&m, 1, 0), [Lost]);
+}
+
+#[test]
+fn the_frames_of_a_peer_that_stood_still_too_wait_until_it_has_answered() {
+    let mut m = cluster(3);
+    link(&mut m, 0, 1);
+    let first = m.strike(Fault::Pause(1));
+    m.send(0, 1, 8).unwrap();
+    run(&mut m, 10 * MS);
+    let second = m.strike(Fault::Pause(0));
+    run(&mut m, 6 * SECOND);
+    m.heal(first);
+    run(&mut m, 200 * MS);
+    assert!(m.waited(0, 1).is_some());
+    m.heal(second);
+    run(&mut m, 10 * MS);
+    assert_eq!(m.waited(0, 1), None);
+    run(&mut m, 6 * SECOND);
+    assert!(!has_lost(&m, 0, 1) && !has_lost(&m, 1, 0));
 }
 
 #[test]

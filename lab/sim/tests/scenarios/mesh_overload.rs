@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use driftline_mesh::PeerEvent::Lost;
+use driftline_mesh::PeerEvent::{Cleared, Lost, Suspected};
 use driftline_sim::{
-    Fault, Frames, Impairment, MS, Machine, Meshes, Micros, SECOND, Scenario, Traffic,
-    run_slow_zone,
+    FIRST_STAR, Fault, Frames, Impairment, MS, Machine, Meshes, Micros, SECOND, Scenario, Trace,
+    Traffic, run_mesh_seed, run_slow_readers, run_slow_zone,
 };
 
 use crate::mesh::{cluster, confine, has_lost, link, others, patient_cluster, run, witnesses};
@@ -65,6 +65,57 @@ fn a_machine_that_is_slow_for_ten_seconds_is_not_held_down_by_its_peers() {
     assert!(report.queued_seconds < 60, "{report:?}");
 }
 
+/// Each node has few peers there, so its own budget would never hold it back.
+#[test]
+fn the_tries_of_many_nodes_do_not_add_up_at_a_slow_machine() {
+    let report = run_slow_zone(1, 320, 8, 30).unwrap();
+    assert_eq!(report.losses, 0, "{report:?}");
+}
+
+/// A share that pauses gets few answers, by which to forget the queue.
+#[test]
+fn frames_flow_within_five_seconds_of_a_queue_that_has_gone() {
+    let report = run_slow_readers(700 * MS, 10).unwrap();
+    assert_eq!((report.false_losses, report.waiting), (0, 0), "{report:?}");
+}
+
+/// So many members leave each a budget of four packets, and a packet takes a millisecond here.
+#[test]
+fn a_lone_write_of_an_idle_node_goes_whole() {
+    let mut m = cluster(520);
+    link(&mut m, 0, 1);
+    run(&mut m, 10 * SECOND);
+    m.send(0, 1, 64 << 10).unwrap();
+    run(&mut m, 4 * MS);
+    assert_eq!(m.waited(0, 1), None);
+}
+
+/// The partition empties every budget, and the catching up after it may fill a queue for a second.
+#[test]
+fn suspicions_end_soon_after_a_brief_partition() {
+    for (machines, delay, bound) in
+        [(48, 0, 2 * SECOND), (48, 400 * MS, 5 * SECOND), (100, 400 * MS, 5 * SECOND)]
+    {
+        let mut m = cluster(machines);
+        for (machine, step) in m.machines().flat_map(|it| (1..=30).map(move |step| (it, step))) {
+            m.send(machine, (machine + step) % machines, 8).unwrap();
+        }
+        run(&mut m, 10 * SECOND);
+        let partition = m.strike(Fault::Partition(m.machines().step_by(3).collect()));
+        run(&mut m, 2_500 * MS);
+        m.heal(partition);
+        let queue = Impairment { delay, ..Impairment::default() };
+        let queues = Vec::from_iter(m.machines().map(|it| m.strike(Fault::Slow(it, queue))));
+        run(&mut m, SECOND);
+        queues.into_iter().for_each(|queue| m.heal(queue));
+        run(&mut m, bound);
+        let count = |event| m.events.iter().filter(|it| it.3 == event).count();
+        assert!(count(Suspected) > machines);
+        assert_eq!(count(Cleared), count(Suspected), "among {machines}, behind {delay} us");
+        assert_no_loss(&m);
+    }
+}
+
 #[test]
 fn a_peer_that_answers_nobody_is_asked_ever_less_and_is_served_as_soon_as_it_is_back() {
     for phase in 0..8 {
@@ -106,6 +157,12 @@ fn swamp(m: &mut Meshes, centre: Machine, span: Micros) {
         }
         run(m, 200 * MS);
     }
+}
+
+/// A first probe that its own budget has put off is no reason for a healthy node to put the verdict off too.
+#[test]
+fn a_node_with_many_peers_loses_them_in_time() {
+    assert_eq!(run_mesh_seed(FIRST_STAR + 2, Trace::default()), Ok(()));
 }
 
 #[test]

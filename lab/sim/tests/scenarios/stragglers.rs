@@ -86,13 +86,21 @@ fn a_straggler_gets_what_a_sharer_has_left_whose_node_died() {
         for dies_at in [0, 2 * SECOND, 4_500 * MS, 6 * SECOND] {
             holds_for_every_seed(|seed| {
                 let (mut s, pipe, away) = two_sharers(seed);
+                let is_unaware = fault(away) == Fault::Pause(away) && dies_at < 4 * SECOND;
                 let fault = s.strike(fault(away));
                 s.run(dies_at);
                 s.strike(if seed % 2 == 0 { Fault::PowerLoss(0) } else { Fault::Crash(0) });
                 s.run(2 * LONG - dies_at);
                 s.heal(fault);
-                s.run(seed / 2 * 300 * MS);
-                drains(s, pipe.elsewhere, "24 bytes, Lost").map_err(|it| format!("{dies_at}: {it}"))
+                // A node that the holder has not given up wakes, and asks after that for 250 ms. If the standby finds the
+                // reader by then, that keeps its seat, and hears of the loss as any reader does.
+                let (canvass, asking) = (frames("canvass").to(away), 250 * MS);
+                let (before, wait) = (s.delivered(canvass), seed / 2 * 300 * MS);
+                s.run(wait.min(asking));
+                let is_kept = is_unaware && s.delivered(canvass) > before;
+                s.run(wait.saturating_sub(asking));
+                let expected = if is_kept { "24 bytes, WriterLost, end" } else { "24 bytes, Lost" };
+                drains(s, pipe.elsewhere, expected).map_err(|it| format!("{dies_at}: {it}"))
             });
         }
     }

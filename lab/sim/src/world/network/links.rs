@@ -61,6 +61,11 @@ impl<F: Payload> Network<F> {
                 return event.map(|event| (host_of(env, peer), event));
             }
             Order::Report { peer, event } => return Some((host_of(env, peer), event)),
+            Order::Hold { peer } => _ = self.held.insert((host, host_of(env, peer)), Vec::new()),
+            Order::Admit { peer } => {
+                let held = self.held.remove(&(host, host_of(env, peer))).unwrap_or_default();
+                held.into_iter().rev().for_each(|frame| self.arrived.push_front(frame));
+            }
             Order::Spare { peer, absent } => {
                 let peer = host_of(env, peer);
                 self.tell_transport(env, host, peer, |it, now, peer| it.spare(now, peer, absent));
@@ -122,7 +127,7 @@ impl<F: Payload> Network<F> {
                 self.tampered.push(id);
                 return None;
             }
-            Item::Frame(frame) => self.arrived = Some((id, 1 - side, frame)),
+            Item::Frame(frame) => self.arrived.push_back((id, 1 - side, frame)),
             Item::Carried(datagram) => {
                 self.tell(env, to, from, |mesh, now, from| mesh.on_carried(now, from, datagram));
             }

@@ -11,7 +11,7 @@ mod links;
 mod stream;
 mod wire;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,9 +47,14 @@ pub(crate) struct Network<F> {
     filters: Vec<(Frames, Treatment)>,
     /// The connections from which a filter has dropped a frame.
     tampered: Vec<usize>,
-    /// The frame that has just arrived, with its connection and the side that it is for.
-    arrived: Option<(usize, usize, F)>,
+    /// The frames that have just arrived or been admitted, all at one host.
+    arrived: VecDeque<Arrived<F>>,
+    /// What each host holds of each peer, by `Order::Hold`.
+    held: BTreeMap<(HostId, HostId), Vec<Arrived<F>>>,
 }
+
+/// A frame, with its connection and the side that it is for.
+type Arrived<F> = (usize, usize, F);
 
 /// Something that the network has planned.
 pub(crate) enum Step {
@@ -115,7 +120,8 @@ impl<F: Payload> Network<F> {
             connections: Vec::new(),
             filters: Vec::new(),
             tampered: Vec::new(),
-            arrived: None,
+            arrived: VecDeque::new(),
+            held: BTreeMap::new(),
         }
     }
 
@@ -176,6 +182,7 @@ impl<F: Payload> Network<F> {
 
     pub fn release(&mut self, env: &mut Env, host: HostId, peer: HostId) {
         self.drop_link(env, host, peer);
+        self.held.remove(&(host, peer));
         self.tell(env, host, peer, Mesh::release);
     }
 
@@ -229,16 +236,20 @@ impl<F: Payload> Network<F> {
                 return Some((peer, Delivery::Event(event)));
             }
         }
-        let Some((connection, side, frame)) = self.arrived.take() else {
+        if self.arrived.is_empty() {
             self.transmit(env, host);
-            return None;
-        };
-        let Connection { hosts, sides, .. } = self.connections[connection];
-        if sides[side] != Side::Open {
-            return None;
         }
-        self.use_link(env, host, hosts[1 - side]);
-        Some((hosts[1 - side], Delivery::Frame(frame)))
+        while let Some((connection, side, frame)) = self.arrived.pop_front() {
+            let Connection { hosts, sides, .. } = self.connections[connection];
+            let peer = hosts[1 - side];
+            if let Some(held) = self.held.get_mut(&(host, peer)) {
+                held.push((connection, side, frame));
+            } else if sides[side] == Side::Open {
+                self.use_link(env, host, peer);
+                return Some((peer, Delivery::Frame(frame)));
+            }
+        }
+        None
     }
 
     /// The host's main loop runs again, and after a pause so does its heartbeat thread.

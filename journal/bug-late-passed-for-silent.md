@@ -1,0 +1,26 @@
+# A late peer passed for a silent one
+
+**Found by** a study of overload in the simulator.
+
+**How it showed.** With no fault at all, a shared pipe stopped for good at a round trip of 3 s. Its holder dropped its standby and offered the copy to one node after another.
+
+**Cause.** Three rules took slowness for silence. A holder whose readers are at home dropped a standby that took 2.7 s to answer; it alone lacked the test `is_only_slow`.
+A new watch suspected any peer whose proof was 1.8 s old, which behind a queue is every recruit, so each offer lapsed at once. And `Unreachable` counted as suspected, which from a round trip of 3.5 s is everyone.
+
+**Fix.** A peer that is heard late is `Congested`, and not suspected. One that is unreachable and congested does not count as suspected. The holder has the missing test, and gives no way for a queue.
+
+| 20 simulated nodes: a write takes, s (offers in 60 s) | round trip | before | after |
+| --- | --: | --: | --: |
+| No fault, readers at the holder | 3 s | never (68) | 6.1 (0) |
+| No fault, a reader elsewhere | 4 s | never (31) | 8.1 (0) |
+| The standby dies, readers at the holder | 2 s | 9.7 (15) | 11.6 (9) |
+| The same | 3 s | never (63) | 16.6 (14) |
+| The standby dies, a reader elsewhere | 3 s | 9.7 (41) | 13.8 (8) |
+| The same | 4 s | `Unknown` (21) | 17.7 (8) |
+| The same | 6 s | never (130) | `Unknown` (8) |
+
+The study also tried patience from measured round trips. Alone that failed at 6 s, and beside this fix it made one failover 6 s slower.
+
+**Test.** `a_shared_pipe_keeps_its_standby_behind_a_round_trip_of_seconds`.
+
+**Cost.** Where a failover did finish behind a queue, it can take 2 to 4 s longer. One for a wrong MTU waits for the queue to go.
