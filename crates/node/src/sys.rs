@@ -7,7 +7,8 @@ mod stack;
 
 use std::io;
 use std::mem::zeroed;
-use std::os::fd::AsRawFd;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd};
 use std::ptr;
 use std::time::Duration;
 
@@ -229,6 +230,30 @@ pub fn unacknowledged_bytes(socket: &impl AsRawFd) -> io::Result<usize> {
     // SAFETY: this request writes one `int`.
     check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut count) })?;
     check(count)
+}
+
+/// Whether the next byte to be read is an urgent one.
+pub fn is_at_mark(socket: impl AsFd) -> bool {
+    const SIOCATMARK: libc::Ioctl = 0x8905;
+    let mut answer: libc::c_int = 0;
+    // SAFETY: this request writes one `int`.
+    let result = unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), SIOCATMARK, &raw mut answer) };
+    result == 0 && answer != 0
+}
+
+/// The peer that a TCP socket has, or had. `getpeername` fails once the connection has been reset.
+pub fn last_peer(socket: &impl AsRawFd, like: SocketAddr) -> Option<SocketAddr> {
+    // SAFETY: the kernel writes `length` bytes, which is the size of an address. It takes no larger one.
+    let ((), peer) = unsafe {
+        SockAddr::try_init(|address, length| {
+            *length = SockAddr::from(like).len();
+            let (socket, name) = (socket.as_raw_fd(), libc::SO_PEERNAME);
+            check(libc::getsockopt(socket, libc::SOL_SOCKET, name, address.cast(), length))
+                .map(drop)
+        })
+    }
+    .ok()?;
+    peer.as_socket()
 }
 
 /// Throws away all that a TCP socket has received, and says how many bytes that was.

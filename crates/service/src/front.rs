@@ -62,7 +62,9 @@ fn start(setup: Setup, programs: &mut Programs) -> Rc<dyn Front> {
 
 impl Front for Services {
     fn attend(&self, losses: u64, is_isolated: bool) -> Orders {
-        self.losses.set(losses);
+        if self.losses.replace(losses) != losses {
+            self.doors.lost_a_node_at.set(Some(Instant::now()));
+        }
         self.is_isolated.set(is_isolated);
         let (mut registry, mut replicas) = (self.registry.borrow_mut(), self.replicas.borrow_mut());
         registry.pump(&mut replicas);

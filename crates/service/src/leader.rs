@@ -25,7 +25,7 @@ use super::protocol::{Announcement, ControllerReport, Start, ToFollower, ToLeade
 use super::registry::Order;
 use super::replicas::Lead;
 use super::worker::RECONNECT_GAP;
-use super::worker_pool::WorkerPool;
+use super::worker_pool::{End, WorkerPool};
 use super::{
     Definition, Desired, DoorStatus, Edition, Key, LogLine, Purge, Services, Status, Step,
     WORKER_KIND, WorkerSpec,
@@ -237,6 +237,8 @@ impl Leader {
                 let name = info.listener_name.clone();
                 self.call(cx, Request::JoinListener { name }, Purpose::Join);
             }
+            // It may be cut off together with other nodes.
+            (Some(Purpose::CheckLease), []) if !self.followers.has_second() => self.unsettle(),
             // In this order, since a `Listen` waits up to seconds for a name in use to come free.
             (Some(Purpose::Join), []) => {
                 let name = info.listener_name.clone();
@@ -301,7 +303,7 @@ impl Leader {
             copies: self.followers.copies(own),
             doors,
             workers: self.worker_pool.statuses(),
-            is_settled: self.settled_at <= Instant::now() && self.followers.has_second(),
+            is_settled: self.settled_at <= Instant::now(),
             failures: self.worker_pool.failures(),
             caller_missed_for: self.abandoned.as_ref().map(Abandonment::age).unwrap_or_default(),
             awaiting: self
@@ -420,6 +422,7 @@ impl Leader {
 
     fn end_if_abandoned(&mut self, info: &ServiceInfo, own: &ControllerReport) {
         let (spec, reports) = (&info.definition.spec, || self.followers.reports().chain([own]));
+        // This cannot be undone, and a leader that is alone may only be cut off from the caller's node.
         if !spec.is_tied || !self.followers.has_second() || reports().any(|it| it.has_caller) {
             return self.abandoned = None;
         }
@@ -468,8 +471,11 @@ impl Leader {
     }
 
     fn keep_workers(&mut self, cx: &mut Context, info: &ServiceInfo, desired: u32) {
-        // A leader that is alone may be cut off.
-        if !self.followers.has_second() {
+        // A service that is on one disk has yet to be made, and runs nothing until it is.
+        let is_unmade =
+            self.is_first && self.worker_pool.is_untouched() && !self.followers.has_second();
+        // The workers of one that reaches no node will come back to it, unless another leader has them by then.
+        if is_unmade || info.services.is_isolated.get() {
             self.is_first &= self.worker_pool.is_untouched();
             return self.unsettle();
         }
@@ -563,7 +569,7 @@ impl Leader {
                 if let Some(node) = self.followers.on_ended(socket) {
                     self.placement.avoid(node);
                 }
-                info.log(self.worker_pool.on_ended(socket, &mut self.placement));
+                info.log(self.worker_pool.on_gone(socket, &mut self.placement));
                 false
             }
         };
@@ -611,8 +617,12 @@ impl Leader {
             }
             ToLeader::Loss(how) => info.log(self.worker_pool.on_loss(socket, &how)),
             ToLeader::Stayed(why) => info.log(self.worker_pool.on_stayed(socket, &why)),
-            ToLeader::Finished => self.worker_pool.on_finished(socket),
-            ToLeader::Ended(how) => self.worker_pool.on_last_words(socket, &how),
+            ToLeader::Finished => {
+                info.log(self.worker_pool.on_ended(socket, End::Finished, &mut self.placement))
+            }
+            ToLeader::Ended(how) => {
+                info.log(self.worker_pool.on_ended(socket, End::Failed(how), &mut self.placement))
+            }
         }
         false
     }

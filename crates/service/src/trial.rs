@@ -28,6 +28,15 @@ enum State {
     Failed(String),
 }
 
+/// What the worker on trial shows.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Sign {
+    Starting,
+    /// It listens no more. Some servers close their port for each connection.
+    Deaf,
+    Serving,
+}
+
 impl Trial {
     pub fn new(edition: u64) -> Self {
         Self { edition, state: State::Vacant, output: Vec::new() }
@@ -37,21 +46,27 @@ impl Trial {
         matches!(self.state, State::Vacant)
     }
 
-    /// `worker` says whether the one that runs this edition seems to serve, if there is one.
-    pub fn look(&mut self, worker: Option<bool>) {
+    /// `worker` is of the one that runs this edition, if there is one.
+    pub fn look(&mut self, worker: Option<Sign>) {
         self.state = match (&self.state, worker) {
             (State::Passed | State::Failed(_), _) => return,
             (_, None) => State::Vacant,
             // A server may listen before it has loaded its application, as gunicorn does.
-            (State::Ready(since), Some(true)) if since.elapsed() < SHORT_LIFE => return,
-            (State::Ready(_), Some(true)) => State::Passed,
-            (_, Some(true)) => State::Ready(Instant::now()),
-            (State::Starting(since), Some(false)) if since.elapsed() < START_PATIENCE => return,
-            (State::Starting(_), Some(false)) => State::Failed(format!(
-                "its worker took no connections within {} s; does the program listen on that port, and accept?",
-                START_PATIENCE.as_secs()
-            )),
-            (_, Some(false)) => State::Starting(Instant::now()),
+            (State::Ready(since), Some(Sign::Serving)) if since.elapsed() < SHORT_LIFE => return,
+            (State::Ready(_), Some(Sign::Serving)) => State::Passed,
+            (_, Some(Sign::Serving)) => State::Ready(Instant::now()),
+            (State::Starting(since), _) | (State::Ready(since), Some(Sign::Deaf))
+                if since.elapsed() < START_PATIENCE =>
+            {
+                return;
+            }
+            (State::Starting(_), _) | (State::Ready(_), Some(Sign::Deaf)) => {
+                State::Failed(format!(
+                    "its worker took no connections within {} s; does the program listen on that port, and accept?",
+                    START_PATIENCE.as_secs()
+                ))
+            }
+            (_, Some(_)) => State::Starting(Instant::now()),
         };
     }
 

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use driftline_codec::Since;
 use driftline_core::{CallError, CallId, Descriptor, NodeId, Reply, Request};
 use driftline_node::program::Context;
 use serde::{Deserialize, Serialize};
@@ -56,6 +57,9 @@ pub struct Membership {
     /// No call is made before this.
     #[serde(skip)]
     resting_until: Option<Instant>,
+    /// Its last words have been said, or wait to be.
+    #[serde(with = "Since::<51>")]
+    has_ended: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,6 +99,7 @@ impl Membership {
             output: Output::new(has_caller),
             last_words: None,
             resting_until: None,
+            has_ended: false,
         }
     }
 
@@ -122,9 +127,9 @@ impl Membership {
         }
     }
 
-    /// It has left the listener.
+    /// It has left the listener, or its program has closed its port.
     pub fn on_withdrawn(&mut self) {
-        if self.report.status.is_retiring && self.report.status.is_ready {
+        if self.report.status.is_ready {
             self.status().is_ready = false;
         }
     }
@@ -143,15 +148,15 @@ impl Membership {
     }
 
     pub fn on_ended(&mut self, how: String) {
-        self.last_words = Some(ToLeader::Ended(how));
+        self.end(ToLeader::Ended(how));
     }
 
     pub fn on_finished(&mut self) {
-        self.last_words = Some(ToLeader::Finished);
+        self.end(ToLeader::Finished);
     }
 
     pub fn on_exited(&mut self, status: u8) {
-        self.last_words = Some(match status {
+        self.end(match status {
             0 if self.has_served => ToLeader::Finished,
             _ => ToLeader::Ended(format!("it exited with status {status}")),
         });
@@ -228,6 +233,12 @@ impl Membership {
         None
     }
 
+    fn end(&mut self, words: ToLeader) {
+        if !std::mem::replace(&mut self.has_ended, true) {
+            self.last_words = Some(words);
+        }
+    }
+
     fn status(&mut self) -> &mut WorkerStatus {
         self.is_reported = false;
         &mut self.report.status
@@ -260,7 +271,9 @@ impl Membership {
             },
             (Link::Connecting { .. }, Ok(Reply::Opened(socket))) => {
                 self.link = Link::Open(Channel::new(socket.descriptor));
-                self.is_reported = false;
+                // This leader has not heard its last words, and must not count it.
+                let is_past = self.has_ended && self.last_words.is_none();
+                self.status().is_retiring |= is_past;
             }
             (Link::Connecting { call, unanswered, again_at, is_removed, .. }, result) => {
                 let is_unnamed = matches!(result, Err(CallError::NoSuchName(_)));

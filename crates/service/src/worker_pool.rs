@@ -1,7 +1,7 @@
 //! The leader's count of the workers: when to start one and where, and which to retire or to move.
 //!
-//! A worker counts from the moment that it is asked for until its socket ends, so no delay can make the
-//! leader start it twice. One that was only cut off comes back as one too many, and one is retired.
+//! A worker counts from the moment that it is asked for until its program or its socket ends, so no delay can make the
+//! leader start it twice. One that was only cut off comes back as one too many, and is retired.
 //!
 //! A worker of an earlier edition is retired only once one of the current edition is ready in its place.
 
@@ -14,7 +14,7 @@ use driftline_node::users::{REASON_CHARS_MAX, visible};
 
 use super::placement::Placement;
 use super::protocol::{FINISHING_TIME, WorkerReport};
-use super::trial::Trial;
+use super::trial::{Sign, Trial};
 use super::{Edition, Editions, LogLine, Rejection, Spec, Step, WorkerStatus};
 
 /// Each is a process on the leader's node until it has been placed.
@@ -38,6 +38,7 @@ pub(super) struct WorkerPool {
     /// By the leader's socket to each.
     workers: BTreeMap<Descriptor, Worker>,
     pub last_number: u64,
+    has_hired_any: bool,
     failures: u32,
     failed_at: Instant,
     /// Each reason for refusing a move is told once.
@@ -61,10 +62,19 @@ struct Worker {
     moving: Option<Instant>,
     /// When it will have run for as long as its last move took.
     rested: Instant,
-    /// How its program ended.
-    ended: Option<String>,
+    /// It has listened at some time.
+    was_ready: bool,
+    /// Its program has ended, and it stays only until its clients have taken their bytes.
+    has_ended: bool,
+    /// It has reported only after this leader had begun to start workers, so one of those may have its place.
+    is_late: bool,
+}
+
+pub(super) enum End {
     /// See `ToLeader::Finished`.
-    has_finished: bool,
+    Finished,
+    Failed(String),
+    Lost,
 }
 
 impl WorkerPool {
@@ -79,6 +89,7 @@ impl WorkerPool {
             rejection,
             workers,
             last_number,
+            has_hired_any: false,
             failures,
             failed_at,
             refusals,
@@ -115,11 +126,7 @@ impl WorkerPool {
     /// That of the trial, once there is one. A service with no workers has none to protect, and must start none.
     pub fn verdict(&mut self, desired: u32) -> Option<Step> {
         let edition = self.trial.as_ref()?.edition;
-        let worker = self
-            .active()
-            .filter(|it| it.1.edition == edition)
-            .map(|it| it.1.seems_to_serve())
-            .max();
+        let worker = self.active().filter(|it| it.1.edition == edition).map(|it| it.1.sign()).max();
         let trial = self.trial.as_mut()?;
         trial.look(worker);
         if desired == 0 && trial.needs_a_worker() {
@@ -167,6 +174,7 @@ impl WorkerPool {
     /// Returns its number.
     pub fn on_hired(&mut self, socket: Descriptor, node: NodeId, edition: u64) -> u64 {
         self.last_number += 1;
+        self.has_hired_any = true;
         let worker = Worker { is_hired: true, ..Worker::new(self.last_number, edition, node) };
         self.workers.insert(socket, worker);
         self.last_number
@@ -183,11 +191,12 @@ impl WorkerPool {
         self.last_number = self.last_number.max(status.number.min(u64::MAX / 2));
         let who = self.who(status.number, status.edition);
         let is_ours = self.has(socket);
-        let worker = self
-            .workers
-            .entry(socket)
-            .or_insert_with(|| Worker::new(status.number, status.edition, node));
+        let worker = self.workers.entry(socket).or_insert_with(|| Worker {
+            is_late: self.has_hired_any,
+            ..Worker::new(status.number, status.edition, node)
+        });
         worker.is_retired |= status.is_retiring;
+        worker.was_ready |= status.is_ready;
         let old = worker.report.replace(report).map(|it| it.status);
         if status.is_moving {
             worker.moving.get_or_insert_with(Instant::now);
@@ -238,35 +247,41 @@ impl WorkerPool {
         trial.into_iter().for_each(|it| it.on_output(bytes));
     }
 
-    pub fn on_last_words(&mut self, socket: Descriptor, how: &str) {
-        let how = visible(how, REASON_CHARS_MAX);
-        self.workers.entry(socket).and_modify(|worker| worker.ended = Some(how));
+    /// Its socket has ended.
+    pub fn on_gone(&mut self, socket: Descriptor, placement: &mut Placement) -> Option<LogLine> {
+        let line = self.on_ended(socket, End::Lost, placement);
+        self.workers.remove(&socket);
+        line
     }
 
-    pub fn on_finished(&mut self, socket: Descriptor) {
-        self.workers.entry(socket).and_modify(|worker| worker.has_finished = true);
-    }
-
-    pub fn on_ended(&mut self, socket: Descriptor, placement: &mut Placement) -> Option<LogLine> {
-        let worker = self.workers.remove(&socket)?;
+    /// From now on it counts as retired. Only the first word of its end is news.
+    pub fn on_ended(
+        &mut self,
+        socket: Descriptor,
+        end: End,
+        placement: &mut Placement,
+    ) -> Option<LogLine> {
+        let worker = self.workers.get_mut(&socket).filter(|it| !it.has_ended)?;
+        let was_retired = worker.is_retired;
+        (worker.has_ended, worker.is_retired) = (true, true);
+        let worker = &self.workers[&socket];
         let who = self.who(worker.number, worker.edition);
         let trial = self.trial.as_mut().filter(|it| it.edition == worker.edition);
-        if worker.is_retired {
-            return Some(LogLine::Info(format!("{who} has retired")));
-        } else if worker.has_finished
-            && let Some(trial) = trial
-        {
-            trial.decide(Ok(()));
-            return Some(LogLine::Info(format!("{who} has passed its trial")));
-        } else if worker.has_finished {
-            return Some(LogLine::Info(format!("{who} has exited with status 0")));
-        }
+        let ended = match end {
+            _ if was_retired => return Some(LogLine::Info(format!("{who} has retired"))),
+            End::Finished if let Some(trial) = trial => {
+                trial.decide(Ok(()));
+                return Some(LogLine::Info(format!("{who} has passed its trial")));
+            }
+            End::Finished => return Some(LogLine::Info(format!("{who} has exited with status 0"))),
+            End::Failed(how) => Some(visible(&how, REASON_CHARS_MAX)),
+            End::Lost => None,
+        };
         let at = worker.report.as_ref().map(|it| &it.status.node);
         // A client may be able to crash a program that runs for its connection. That must delay no other.
-        let is_early =
-            !worker.is_ready() || (self.is_server && worker.since.elapsed() < SHORT_LIFE);
-        let has_failed = at.is_none() || (worker.ended.is_some() && is_early);
-        let text = match (at, &worker.ended) {
+        let is_early = !worker.was_ready || (self.is_server && worker.since.elapsed() < SHORT_LIFE);
+        let has_failed = at.is_none() || (ended.is_some() && is_early);
+        let text = match (at, &ended) {
             (None, _) => format!("{who} could not start; is its user at a quota of processes?"),
             (Some(at), Some(how)) => format!("{who} on {at}: {how}"),
             (Some(at), None) if worker.moving.is_some() => {
@@ -276,14 +291,12 @@ impl WorkerPool {
         };
         match trial {
             // The loss of its node is no fault of its edition.
-            Some(trial) if at.is_none() || worker.ended.is_some() => {
-                trial.decide(Err(text.clone()))
-            }
+            Some(trial) if at.is_none() || ended.is_some() => trial.decide(Err(text.clone())),
             _ if has_failed => {
-                (self.failures, self.failed_at) = (self.failures() + 1, Instant::now());
                 placement.avoid(worker.node);
+                (self.failures, self.failed_at) = (self.failures() + 1, Instant::now());
             }
-            _ if worker.ended.is_none() => placement.avoid(worker.node),
+            _ if ended.is_none() => placement.avoid(worker.node),
             _ => {}
         }
         Some(LogLine::Error(text))
@@ -328,14 +341,17 @@ impl WorkerPool {
         let grace = self.current().and_then(|it| it.grace);
         let grace =
             if desired == 0 { grace.into_iter().chain([FINISHING_TIME]).min() } else { grace };
-        let is_unhurried = |it: &Worker| {
-            it.is_retired
-                && self.is_outdated(it)
-                && grace.is_some_and(|grace| it.limit.is_none_or(|it| grace < it))
-        };
         let (socket, limit) = match self.surplus(desired as usize) {
+            // Nobody has asked for fewer workers, so no connection is to end for that.
+            Some(socket) if self.up_to_date().any(|it| it.1.is_late) => (socket, None),
             Some(socket) => (socket, Some(FINISHING_TIME)),
             None => {
+                self.workers.values_mut().for_each(|it| it.is_late = false);
+                let is_unhurried = |it: &Worker| {
+                    it.is_retired
+                        && (self.is_outdated(it) || desired == 0)
+                        && grace.is_some_and(|grace| it.limit.is_none_or(|it| grace < it))
+                };
                 let unhurried = || Some(*self.workers.iter().find(|it| is_unhurried(it.1))?.0);
                 (self.replaced(desired as usize).or_else(unhurried)?, grace)
             }
@@ -344,11 +360,13 @@ impl WorkerPool {
         Some((socket, limit))
     }
 
-    /// A worker too many: first those that are not ready, then the newest on the most crowded node.
+    /// A worker too many: first those that were never ready, then those that were given up, then the newest on the
+    /// most crowded node.
     fn surplus(&self, desired: usize) -> Option<Descriptor> {
         self.up_to_date().nth(desired)?;
         let counts = self.counts();
-        let rank = |it: &Worker| (!it.is_ready(), counts.get(&it.node).copied(), it.number);
+        let rank =
+            |it: &Worker| (!it.was_ready, it.is_late, counts.get(&it.node).copied(), it.number);
         Some(*self.up_to_date().max_by_key(|it| rank(it.1))?.0)
     }
 
@@ -440,7 +458,7 @@ impl WorkerPool {
 
 impl Worker {
     fn new(number: u64, edition: u64, node: NodeId) -> Self {
-        let (now, report, is_retired, moving, ended) = (Instant::now(), None, false, None, None);
+        let (now, report, is_retired, moving) = (Instant::now(), None, false, None);
         Self {
             number,
             edition,
@@ -452,8 +470,9 @@ impl Worker {
             limit: None,
             moving,
             rested: now,
-            ended,
-            has_finished: false,
+            was_ready: false,
+            has_ended: false,
+            is_late: false,
         }
     }
 
@@ -461,8 +480,13 @@ impl Worker {
         self.report.as_ref().is_some_and(|it| it.status.is_ready)
     }
 
-    fn seems_to_serve(&self) -> bool {
-        self.report.as_ref().is_some_and(|it| it.status.is_ready && !it.is_unresponsive)
+    fn sign(&self) -> Sign {
+        match &self.report {
+            Some(it) if it.is_unresponsive => Sign::Starting,
+            Some(it) if it.status.is_ready => Sign::Serving,
+            _ if self.was_ready => Sign::Deaf,
+            _ => Sign::Starting,
+        }
     }
 
     fn settle(&mut self) {

@@ -30,9 +30,10 @@ pub struct Log<'a> {
     pub copies: Vec<String>,
     term: u64,
     next_line: u64,
-    /// The nodes of the workers that this leader has, and of those that only earlier ones had.
-    workers: BTreeMap<u64, String>,
-    awaited: BTreeMap<u64, String>,
+    /// The workers that this leader has, and those that only earlier ones had. Each has its node, and what was
+    /// desired when it was last seen at work.
+    workers: BTreeMap<u64, (String, Desired)>,
+    awaited: BTreeMap<u64, (String, Desired)>,
     /// How much of each worker's output has been shown.
     shown: HashMap<ProcessId, u64>,
     /// The last poll brought lines, so more may be waiting.
@@ -170,10 +171,17 @@ impl<'a> Log<'a> {
         if is_new_leader {
             self.awaited.append(&mut self.workers);
         }
-        self.workers = status.workers.iter().map(|it| (it.number, it.node.clone())).collect();
-        self.awaited.retain(|number, _| !self.workers.contains_key(number));
-        for (number, node) in self.awaited.extract_if(.., |_, _| status.is_settled) {
-            output::error(&anyhow!("worker {number} (`{command}`) was lost on node {node}"));
+        let staying = status.workers.iter().filter(|it| !it.is_retiring);
+        self.workers = staying.map(|it| (it.number, (it.node.clone(), self.desired))).collect();
+        self.awaited.retain(|&number, _| status.workers.iter().all(|it| it.number != number));
+        for (number, (node, desired)) in self.awaited.extract_if(.., |_, _| status.is_settled) {
+            let who = format!("worker {number} (`{command}`)");
+            if self.desired.workers >= desired.workers && self.desired.editions == desired.editions
+            {
+                output::error(&anyhow!("{who} was lost on node {node}"));
+            } else if self.is_verbose {
+                output::note(format!("{who} has retired, or was lost on node {node}"));
+            }
         }
     }
 }

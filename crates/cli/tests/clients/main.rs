@@ -73,6 +73,8 @@ fn main() -> std::io::Result<()> {
         services::stored::TESTS,
         services::deadlines::TESTS,
         services::endings::TESTS,
+        services::exits::TESTS,
+        services::unread::TESTS,
         services::seeded::TESTS,
         services::servers::TESTS,
         services::drains::TESTS,

@@ -327,7 +327,8 @@ impl Holder {
             };
             let ending = self.ledger.ending().filter(known).or(overdue.then_some(Ending::Lost));
             let released = writing.released().min(self.replication.releasable(writer));
-            let body = ToReference::Receipt { saved: writing.saved, released, ending };
+            let (saved, is_left_unread) = (writing.saved, self.ledger.is_left_unread);
+            let body = ToReference::Receipt { saved, released, ending, is_left_unread };
             self.tell(cx, writer, body);
         }
     }

@@ -123,9 +123,9 @@ impl Calls<'_> {
                     self.complete(call, Err(CallError::CutOff));
                 } else if let Some(error) = pending.expiry.clone() {
                     let asks = |id| {
-                        self.endpoints.references.get(id).is_some_and(Reference::asks_if_readable)
+                        self.endpoints.references.get(id).is_some_and(Reference::asks_for_poll)
                     };
-                    if !self.polled_readers(call).into_iter().any(asks)
+                    if !self.polled_references(call).into_iter().any(asks)
                         && !self.polls_an_asking_listener(call)
                     {
                         self.complete(call, Err(*error));
@@ -206,28 +206,33 @@ impl Calls<'_> {
     /// A wait with no time must not call an inbox empty that has not said so. Only the first one asks.
     fn end_poll(&mut self, call: CallId) {
         let mut has_asked = self.polls_an_asking_listener(call);
-        for id in self.polled_readers(call) {
-            has_asked |= self.endpoints.references.update(self.cx, id, Reference::ask_if_readable)
+        for id in self.polled_references(call) {
+            has_asked |= self.endpoints.references.update(self.cx, id, Reference::ask_for_poll)
                 == Some(true);
         }
         if has_asked { self.arm(call) } else { self.complete(call, Err(CallError::WouldBlock)) }
     }
 
     fn polls_an_asking_listener(&self, call: CallId) -> bool {
-        self.polled(call).any(|it| matches!(it, Description::Listener(it) if self.endpoints.listeners.is_asking(it.id)))
+        self.polled(call, Interest::Readable).any(|it| matches!(it, Description::Listener(it) if self.endpoints.listeners.is_asking(it.id)))
     }
 
-    fn polled(&self, call: CallId) -> impl Iterator<Item = &Description> {
+    fn polled(&self, call: CallId, interest: Interest) -> impl Iterator<Item = &Description> {
         let interests = match self.process.calls.get(call) {
             Some(Pending { task: Task::Wait(interests), .. }) => &interests[..],
             _ => &[],
         };
-        let polled = interests.iter().filter(|it| it.1 == Interest::Readable);
+        let polled = interests.iter().filter(move |it| it.1 == interest);
         polled.filter_map(|it| self.process.descriptors.get(it.0))
     }
 
-    fn polled_readers(&self, call: CallId) -> Vec<ReferenceId> {
-        self.polled(call).filter_map(|it| it.half(Direction::Read)).collect()
+    /// Those that may have to ask their inboxes. See `Interest::Broken` for the writers.
+    fn polled_references(&self, call: CallId) -> Vec<ReferenceId> {
+        let readers = self.polled(call, Interest::Readable).map(|it| it.half(Direction::Read));
+        let ended = self
+            .polled(call, Interest::Broken)
+            .filter(|it| self.endpoints.halves(it).any(Reference::is_read_to_end));
+        readers.chain(ended.map(|it| it.half(Direction::Write))).flatten().collect()
     }
 
     /// Ends the process's shares of a listener whose name has gone to another.

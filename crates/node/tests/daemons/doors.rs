@@ -465,3 +465,56 @@ fn an_outside_that_closes_its_half_and_dies_with_its_answer_unread_is_lost() {
         assert_eq!(cluster.write(inside, b"more"), Err(CallError::Lost));
     });
 }
+
+#[test]
+fn a_close_with_bytes_unread_is_a_reset_after_the_answer() {
+    for is_half_closed in [false, true] {
+        through_both_doors(|cluster, mut outside, inside| {
+            outside.write_all(b"ab").unwrap();
+            is_half_closed.then(|| outside.shutdown(Shutdown::Write).unwrap());
+            assert_eq!(cluster.read(inside, 1).unwrap(), b"a");
+            cluster.write(inside, b"answer").unwrap();
+            cluster.call(inside.0, Call::Close(inside.1)).unwrap();
+            let reset = Some(ErrorKind::ConnectionReset);
+            assert_eq!(read_all(&mut outside), (b"answer".to_vec(), reset));
+        });
+    }
+}
+
+#[test]
+fn a_shutdown_with_bytes_unread_is_an_end() {
+    through_both_doors(|cluster, mut outside, inside| {
+        outside.write_all(b"ab").unwrap();
+        assert_eq!(cluster.read(inside, 1).unwrap(), b"a");
+        cluster.call(inside.0, Call::Shutdown(inside.1, Direction::Write)).unwrap();
+        assert_eq!(read_all(&mut outside), (Vec::new(), None));
+        assert_eq!(cluster.read(inside, 1).unwrap(), b"b");
+    });
+}
+
+#[test]
+fn an_urgent_byte_resets_both_sides_after_the_bytes_before_it() {
+    through_both_doors(|cluster, mut outside, inside| {
+        SockRef::from(&outside).send_out_of_band(b"a!").unwrap();
+        outside.write_all(b"b").ok();
+        assert_eq!(cluster.read(inside, 9).unwrap(), b"a");
+        assert_eq!(cluster.read(inside, 9), Err(CallError::WriterLost));
+        assert_only_the_door_is_left(cluster);
+    });
+}
+
+#[test]
+fn connections_that_find_the_listeners_backlog_full_wait() {
+    let mut cluster = Cluster::start(2);
+    let worker = cluster.puppet(WORKER);
+    let listen = Call::Listen { name: "web".to_owned(), framing: Framing::Bytes, backlog: 2 };
+    let listener = cluster.open(worker, listen);
+    let door = open_door(&mut cluster, "web");
+    let clients = Vec::from_iter((0..8).map(|_| patient(TcpStream::connect(door).unwrap())));
+    eventually("the backlog to overflow", || (waiting(&cluster) > 2).then_some(()));
+    for _ in &clients {
+        let inside = cluster.open(worker, Call::Accept(listener.1));
+        cluster.write(inside, b"a").unwrap();
+    }
+    clients.iter().for_each(|mut it| it.read_exact(&mut [0]).unwrap());
+}

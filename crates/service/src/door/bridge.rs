@@ -6,6 +6,8 @@
 //!
 //! Bytes that the outside has not acknowledged are still owed to it, and a reset would discard them.
 //! So a connection ends, well or badly, only once there are none, however slowly the outside reads.
+//!
+//! An inside that closes on bytes which it has not read resets the outside, as a kernel socket does.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Write};
@@ -14,11 +16,13 @@ use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
+use driftline_arbiter::complain;
 use driftline_core::{CallError, CallId, Descriptor, Direction, Interest, Reply, Request, Status};
 use driftline_node::program::Context;
 use driftline_node::sys;
 use driftline_node::tcp::{set_reset_on_close, unless_blocked};
 use mio::net::TcpStream;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 
@@ -41,7 +45,8 @@ const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
 pub(super) fn prepare(socket: &TcpStream) -> io::Result<()> {
     set_reset_on_close(socket, true)?;
     socket.set_nodelay(true)?;
-    SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))
+    // Or a read would pass over an urgent byte in silence.
+    SockRef::from(socket).set_out_of_band_inline(true)
 }
 
 pub(super) struct Bridge {
@@ -92,6 +97,7 @@ struct Discarded {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum Outward {
     Idle,
+    /// After the end, the call is one of those that find out whether the inside has left bytes unread.
     Reading(CallId),
     Waiting(#[serde(skip, default = "Instant::now")] Instant),
     Ended,
@@ -108,6 +114,10 @@ impl Bridge {
         inward: Option<Bytes>,
         prefix: Bytes,
     ) -> Self {
+        // Not while it waits for a sharer: a client that has sent all and closed would answer with a reset.
+        SockRef::from(&socket)
+            .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))
+            .ok();
         cx.call(Request::Wait(vec![(inside, Interest::Broken)]));
         let flow = Flow {
             inside,
@@ -146,6 +156,12 @@ impl Bridge {
 
     pub fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
         let retry_at = Instant::now() + RETRY;
+        let inside = self.flow.inside;
+        if let Ok(Reply::Status(Status { is_left_unread: true, .. })) = result
+            && matches!(self.flow.inward, Inward::Idle | Inward::Ended)
+        {
+            self.flow.inward = Inward::Refused(Discarded::default());
+        }
         if self.flow.outward == Outward::Reading(call) {
             self.flow.outward = match result {
                 Ok(Reply::Data { chunks, passed, .. }) => {
@@ -159,7 +175,24 @@ impl Bridge {
                         .extend(chunks.iter().map(|chunk| Bytes::copy_from_slice(chunk)));
                     Outward::Idle
                 }
-                Ok(Reply::End) => {
+                Ok(Reply::End | Reply::Status(Status { asks_if_broken: true, .. }))
+                    if !self.flow.is_doomed =>
+                {
+                    let poll = Request::Wait(vec![(inside, Interest::Broken)]);
+                    Outward::Reading(cx.call_within(poll, Some(Duration::ZERO)))
+                }
+                Ok(Reply::Ready(_)) | Err(CallError::WouldBlock) if !self.flow.is_doomed => {
+                    Outward::Reading(cx.call(Request::Status(inside)))
+                }
+                Ok(Reply::Status(Status { broken: true, .. }))
+                    if !matches!(self.flow.inward, Inward::Idle | Inward::Ended) =>
+                {
+                    self.flow.is_doomed = true;
+                    Outward::Ended
+                }
+                Ok(Reply::End | Reply::Ready(_) | Reply::Status(_))
+                    if !matches!(self.flow.inward, Inward::Refused(_)) =>
+                {
                     self.flow.outside_failed = self.socket.shutdown(Shutdown::Write).is_err();
                     cx.set_timer(HALF_CLOSED_TIMER, Instant::now() + HALF_CLOSED_GAP);
                     Outward::Ended
@@ -301,6 +334,18 @@ impl Bridge {
                 }
             }
             Inward::Idle => {
+                // Only a read that begins at an urgent byte takes it, so one that has bytes waiting is safe.
+                let mut watched = [PollFd::new(&self.socket, PollFlags::IN | PollFlags::PRI)];
+                rustix::io::retry_on_intr(|| poll(&mut watched, Some(&Timespec::default())))?;
+                let ready = watched[0].revents();
+                if ready.contains(PollFlags::PRI) && sys::is_at_mark(&self.socket) {
+                    complain!("reset a connection, since a door cannot carry its urgent byte");
+                    self.doom(cx);
+                    self.flow.inward = Inward::Refused(Discarded::default());
+                    return Ok(());
+                } else if (ready - PollFlags::PRI).is_empty() {
+                    return if self.flow.outside_failed { failed() } else { Ok(()) };
+                }
                 let mut buffer = [MaybeUninit::uninit(); CHUNK_BYTES_MAX];
                 let read = rustix::io::read(&self.socket, &mut buffer[..self.share.chunk_bytes()]);
                 match unless_blocked(read.map_err(io::Error::from))? {
@@ -311,7 +356,8 @@ impl Bridge {
                     // The failed write took the error, so that this only looks like a clean end.
                     _ if self.flow.outside_failed => return failed(),
                     Some(_) => {
-                        cx.call(Request::Shutdown(self.flow.inside, Direction::Write));
+                        // So that it still hears whether the inside reads all.
+                        cx.call(Request::HalfClose(self.flow.inside, Direction::Write));
                         self.flow.inward = Inward::Ended;
                     }
                     None => {}

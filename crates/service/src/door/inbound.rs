@@ -1,6 +1,5 @@
 //! The way in: a real TCP port, each of whose connections becomes a `Connect` to a listener.
 
-use std::cell::Cell;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -14,7 +13,7 @@ use driftline_node::tcp::{self, unless_blocked};
 use mio::net::{TcpListener, TcpStream};
 use tracing::warn;
 
-use super::visitor::Visitor;
+use super::visitor::{Tally, Visitor};
 use super::{Doors, Label, RETRY, Route, Share, bridge, parking};
 
 /// This many new connections are taken on each time that all the others have been served. Any
@@ -33,8 +32,7 @@ pub(crate) struct InboundDoor {
     taken: VecDeque<(TcpStream, SocketAddr, Share)>,
     connected_at: Instant,
     has_handed_over: bool,
-    /// Whether the last connection to be answered was refused. Each that waits for a sharer holds a clone.
-    was_refused: Rc<Cell<bool>>,
+    tally: Rc<Tally>,
 }
 
 impl InboundDoor {
@@ -55,7 +53,7 @@ impl InboundDoor {
         doors: Rc<Doors>,
     ) -> Result<(Self, SocketAddr), String> {
         let address = listener.local_addr().map_err(|error| error.to_string())?;
-        let (taken, connected_at, was_refused) = (VecDeque::new(), Instant::now(), Rc::default());
+        let (taken, connected_at, tally) = (VecDeque::new(), Instant::now(), Rc::default());
         Ok((
             Self {
                 listener,
@@ -65,7 +63,7 @@ impl InboundDoor {
                 doors,
                 taken,
                 connected_at,
-                was_refused,
+                tally,
             },
             address,
         ))
@@ -76,8 +74,11 @@ impl InboundDoor {
     fn accept(&mut self, cx: &mut Context) -> Option<Instant> {
         let again = self.empty_backlog(cx);
         // A refusal can take seconds, so those that are to be refused must not wait for it in turns.
-        let is_crowded = Rc::strong_count(&self.was_refused) > UNACCEPTED_MAX;
-        if is_crowded && self.doors.inbound.is_strained() && !self.was_refused.get() {
+        let is_crowded = Rc::strong_count(&self.tally.unaccepted) > UNACCEPTED_MAX
+            && self.doors.inbound.is_strained()
+            && !self.tally.was_refused.get();
+        // Those that have found the listener's backlog full came first.
+        if is_crowded || Rc::strong_count(&self.tally.crowded_out) > 1 {
             return Some(Instant::now() + RETRY);
         }
         if self.doors.inbound.has_served(self.connected_at) {
@@ -91,7 +92,7 @@ impl InboundDoor {
         for (socket, client, share) in self.taken.drain(..count) {
             let command = format!("connection {client} to {}", self.route.name);
             let (doors, route) = (self.doors.clone(), Route::clone(&self.route));
-            let visitor = Visitor::new(doors, route, (socket, share), self.was_refused.clone());
+            let visitor = Visitor::new(doors, route, (socket, share), self.tally.clone());
             cx.spawn_pinned(Vec::new(), command, parking::wrap(&self.doors, visitor));
         }
     }

@@ -2,12 +2,13 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use driftline_arbiter::complain;
 use driftline_core::{CallError, CallId, Descriptor, Framing, Opened, Reply, Request};
 use driftline_node::program::{Anchor, Context, Program};
+use driftline_node::sys;
 use mio::net::TcpStream;
 use tracing::debug;
 
@@ -15,16 +16,25 @@ use super::bridge::Bridge;
 use super::loan::{Loan, NextWorker, Outcome};
 use super::offer::Peers;
 use super::parking::{Packed, Parkable};
+use super::vacancy::{CONNECT_GAP, Vacancy};
 use super::{Doors, Route, Share};
 
-/// How long a connection waits for a service that has no worker at all, as one is being replaced.
-/// That is within the five seconds in which it must be served or reset.
-const VACANCY_PATIENCE: Duration = Duration::from_secs(4);
-const CONNECT_GAP: Duration = Duration::from_millis(100);
+/// What the connections of one door have met.
+#[derive(Default)]
+pub(super) struct Tally {
+    /// Whether the last connection to be answered was refused.
+    pub was_refused: Cell<bool>,
+    /// Each that waits for room in the listener's backlog holds a clone.
+    pub crowded_out: Rc<()>,
+    /// Each that waits for its first sharer holds a clone.
+    pub unaccepted: Rc<()>,
+    accepted: Cell<u64>,
+}
 
 pub(super) struct Visitor {
     doors: Rc<Doors>,
     route: Route,
+    tally: Rc<Tally>,
     state: State,
 }
 
@@ -37,11 +47,24 @@ enum State {
 
 struct Connecting {
     outside: (TcpStream, Share),
-    since: Instant,
+    vacancy: Vacancy,
     /// Without one it waits for its next try.
     call: Option<CallId>,
-    /// Its door's.
-    was_refused: Rc<Cell<bool>>,
+    /// By which its door's `Tally` counts it.
+    _unaccepted: Option<Rc<()>>,
+    crowded_out: Option<Rc<()>>,
+}
+
+impl Connecting {
+    fn new(outside: (TcpStream, Share), call: Option<CallId>, unaccepted: Option<Rc<()>>) -> Self {
+        Self {
+            outside,
+            vacancy: Vacancy::new(Instant::now()),
+            call,
+            _unaccepted: unaccepted,
+            crowded_out: None,
+        }
+    }
 }
 
 impl Visitor {
@@ -49,20 +72,21 @@ impl Visitor {
         doors: Rc<Doors>,
         route: Route,
         outside: (TcpStream, Share),
-        was_refused: Rc<Cell<bool>>,
+        tally: Rc<Tally>,
     ) -> Self {
-        let connecting = Connecting { outside, since: Instant::now(), call: None, was_refused };
-        Self { doors, route, state: State::Connecting(connecting) }
+        let connecting = Connecting::new(outside, None, Some(tally.unaccepted.clone()));
+        Self { doors, route, tally, state: State::Connecting(connecting) }
     }
 
     fn on_answer(
         &self,
         cx: &mut Context,
-        connecting: Connecting,
+        mut connecting: Connecting,
         result: Result<Reply, CallError>,
     ) -> State {
         let Route { name, is_service, .. } = &self.route;
-        connecting.was_refused.set(result.is_err());
+        self.tally.was_refused.set(result.is_err());
+        let (accepted, loss) = (self.tally.accepted.get(), self.doors.lost_a_node_at.get());
         match result {
             // A message is read whole, so each connection could hold megabytes that no quota counts.
             Ok(Reply::Opened(Opened { framing: Some(Framing::Messages), .. })) => {
@@ -71,10 +95,15 @@ impl Visitor {
             }
             Ok(Reply::Opened(opened)) => self.join(cx, connecting.outside, opened.descriptor),
             Err(CallError::NoSuchName(_) | CallError::ConnectionRefused)
-                if *is_service && connecting.since.elapsed() + CONNECT_GAP < VACANCY_PATIENCE =>
+                if *is_service && connecting.vacancy.on_refused(Instant::now(), accepted, loss) =>
             {
                 cx.set_timer(0, Instant::now() + CONNECT_GAP);
                 State::Connecting(Connecting { call: None, ..connecting })
+            }
+            Err(CallError::BacklogFull | CallError::Overloaded | CallError::OverQuota(_)) => {
+                cx.set_timer(0, Instant::now() + CONNECT_GAP);
+                let crowded_out = Some(self.tally.crowded_out.clone());
+                State::Connecting(Connecting { call: None, crowded_out, ..connecting })
             }
             result => {
                 debug!("reset a connection to `{name}`: {result:?}");
@@ -85,14 +114,14 @@ impl Visitor {
 
     fn join(&self, cx: &mut Context, outside: (TcpStream, Share), inside: Descriptor) -> State {
         if !self.route.tells_peers {
+            self.tally.accepted.update(|it| it + 1);
             return State::Joined(Bridge::start(cx, outside, inside, None, None, Bytes::new()));
         }
-        match (outside.0.peer_addr(), outside.0.local_addr()) {
-            (Ok(client), Ok(door)) => {
-                self.lend(cx, outside, Loan::new(inside, Peers { client, door }))
-            }
-            // The client has reset it while it waited.
-            _ => State::Failed,
+        // One that was reset while it waited still has what it had received, as in the kernel's backlog.
+        let peers = |door| Some(Peers { client: sys::last_peer(&outside.0, door)?, door });
+        match outside.0.local_addr().ok().and_then(peers) {
+            Some(peers) => self.lend(cx, outside, Loan::new(inside, peers)),
+            None => State::Failed,
         }
     }
 
@@ -100,6 +129,7 @@ impl Visitor {
         let call = match loan.pump(cx, &outside.0, &self.route.name) {
             None => return State::Lent(outside, loan),
             Some(Outcome::Accepted { inside, outward, prefix }) => {
+                self.tally.accepted.update(|it| it + 1);
                 let outward = Some(outward).filter(|it| !it.is_empty());
                 return State::Joined(Bridge::start(cx, outside, inside, outward, None, prefix));
             }
@@ -112,8 +142,7 @@ impl Visitor {
                 cx.call(Request::Connect { name: self.route.name.clone() })
             }
         };
-        let (since, was_refused) = (Instant::now(), Rc::default());
-        State::Connecting(Connecting { outside, since, call: Some(call), was_refused })
+        State::Connecting(Connecting::new(outside, Some(call), None))
     }
 
     /// For one that is not joined yet. `completion` is that of one of its calls, if that is the news.
@@ -178,10 +207,10 @@ impl Program for Visitor {
     fn timer(&mut self, cx: &mut Context, key: u64) {
         match &mut self.state {
             State::Joined(bridge) => bridge.timer(cx, key),
-            State::Connecting(Connecting { since, call: call @ None, .. }) => {
-                let left = VACANCY_PATIENCE.saturating_sub(since.elapsed());
+            State::Connecting(Connecting { vacancy, call: call @ None, crowded_out, .. }) => {
+                *crowded_out = None;
                 let connect = Request::Connect { name: self.route.name.clone() };
-                *call = Some(cx.call_within(connect, Some(left)));
+                *call = Some(cx.call_within(connect, vacancy.timeout(Instant::now())));
             }
             _ => self.go_on(cx, None),
         }
@@ -220,12 +249,11 @@ pub(super) fn unpack(
         Packed::Joined(route, flow) => (route, State::Joined(Bridge::resume(cx, outside, flow))),
         Packed::Lent(route, loan) => (route, State::Lent(outside, loan)),
         Packed::Connecting(route, call) => {
-            let (since, was_refused) = (Instant::now(), Rc::default());
             if call.is_none() {
-                cx.set_timer(0, since);
+                cx.set_timer(0, Instant::now());
             }
-            (route, State::Connecting(Connecting { outside, since, call, was_refused }))
+            (route, State::Connecting(Connecting::new(outside, call, None)))
         }
     };
-    Box::new(Visitor { doors: doors.clone(), route, state })
+    Box::new(Visitor { doors: doors.clone(), route, tally: Rc::default(), state })
 }

@@ -123,7 +123,8 @@ impl Warden {
         self.report_activity()?;
         self.observer.file_calls = None;
         let holds_stdin_file = matches!(self.stdin, Stdin::Open(_));
-        self.tell(&FromWarden::Exited { status, is_killed, holds_stdin_file })
+        let has_left_input = self.plumbing.is_input_left_unread();
+        self.tell(&FromWarden::Exited { status, is_killed, holds_stdin_file, has_left_input })
     }
 
     pub(crate) fn report_activity(&mut self) -> io::Result<()> {

@@ -17,6 +17,7 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftline_codec::{New, Since};
 use driftline_node::users::Warrant;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -154,6 +155,8 @@ pub(crate) enum ToWarden {
     CallOff {
         attempt: u64,
     },
+    /// Answered by `Pipeline`.
+    InspectPipeline(New<51>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -218,6 +221,9 @@ pub(crate) enum FromWarden {
         is_killed: bool,
         /// What it has left running has its `stdin_file`, until `StdinFileClosed`.
         holds_stdin_file: bool,
+        /// The kernel pipe of its input has bytes that nothing is left to read.
+        #[serde(with = "Since::<51>")]
+        has_left_input: bool,
     },
     KeptFiles(Left),
     /// Brings a `KeepSwitch`, before `Begun`.
@@ -237,6 +243,7 @@ pub(crate) enum FromWarden {
     },
     /// Answers `Resume`, once the program need wait for its other copy no longer.
     Resumed,
+    Pipeline(New<51>, Pipeline),
 }
 
 /// A process's descriptor for an output.
@@ -585,4 +592,14 @@ impl AsFd for Leash {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }
+}
+
+/// What the standard outputs of a program's processes show.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Pipeline {
+    /// None of them is a pipe.
+    None,
+    Whole,
+    /// One is a pipe without a reader.
+    Broken,
 }

@@ -4,7 +4,7 @@
 //! awaits an answer, which would go to the old machine. So that moves only on its user's word, `Plan::one_way_udp`.
 
 use std::ffi::{OsStr, OsString};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -217,12 +217,23 @@ fn check_udp(socket: &OwnedFd, like: &Description, is_one_way: bool) -> io::Resu
         "which has got datagrams, and would miss later ones"
     } else if matches!(peer, Some(SocketAddr::V6(it)) if it.scope_id() != 0) {
         "which is an address on one of this machine's links"
+    } else if peer.is_some_and(|it| source_towards(it, like).ok() != Some(local.ip())) {
+        "and is bound to an address of this machine, by which its server may know it"
     } else if uses(libc::SK_MEMINFO_WMEM_ALLOC) {
         "and can move once its last datagram has left the machine"
     } else {
         return Ok(());
     };
     Err(io::Error::other(why))
+}
+
+/// The address that the kernel gives a socket which is not bound. Nothing else shows whether the program has chosen one.
+fn source_towards(peer: SocketAddr, like: &Description) -> io::Result<IpAddr> {
+    let family = if peer.is_ipv6() { AddressFamily::INET6 } else { AddressFamily::INET };
+    let probe = socket_with(family, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
+    like.options.give(&probe)?;
+    connect(&probe, &peer)?;
+    Ok(UdpSocket::from(probe).local_addr()?.ip())
 }
 
 /// A datagram or an error. A socket that is shut down for reading always looks readable.

@@ -2,17 +2,25 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use rustix::io::Errno;
+use driftline_codec::Since;
+use rustix::io::{Errno, ioctl_fionread};
 use rustix::net::{Shutdown, shutdown};
 use serde::{Deserialize, Serialize};
 
 use super::description::Description;
 use super::factory::Order;
+use super::options::with_room_to_receive;
 use super::queue::Queue;
 use super::socket_calls::{check_has_not_failed, has_shut_reading, tcp_info};
 use super::survey::Found;
 use crate::supervisor::Warden;
+
+/// Loopback passes bytes on within the send, but for those that wait for a delayed acknowledgement.
+const DELIVERY_PATIENCE: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 /// The end that has called comes first, if it can still be in its `connect`.
 #[derive(Serialize, Deserialize)]
@@ -25,6 +33,9 @@ pub(super) struct End {
     description: Description,
     unread: Queue,
     has_shut_reading: bool,
+    /// How many of those it has received. The peer's close could discard only the rest. `None` counts as all.
+    #[serde(with = "Since::<51>")]
+    received_bytes: Option<usize>,
 }
 
 impl Loop {
@@ -51,9 +62,31 @@ impl Loop {
                 description: Description::of(&it.socket)?,
                 unread,
                 has_shut_reading: has_shut_reading(&it.socket),
+                received_bytes: Some(ioctl_fionread(&it.socket)? as usize),
             })
         };
         Ok(Self([end(&ends[0], &ends[1])?, end(&ends[1], &ends[0])?]))
+    }
+}
+
+impl End {
+    fn refill(&self, socket: &OwnedFd, peer: &OwnedFd) -> io::Result<()> {
+        let Queue { mut bytes, is_ended } = self.unread.clone();
+        let size = self.received_bytes.map_or(bytes.len(), |it| it.min(bytes.len()));
+        let (received, began) = (bytes.split_to(size), Instant::now());
+        with_room_to_receive(socket, size, || {
+            Queue { bytes: received, is_ended: false }.refill(peer)?;
+            while (ioctl_fionread(socket)? as usize) < size {
+                if began.elapsed() > DELIVERY_PATIENCE {
+                    return Err(io::Error::other(format!(
+                        "{size} received bytes do not fit in a socket; see net.core.rmem_max"
+                    )));
+                }
+                thread::sleep(LOOK_EVERY);
+            }
+            Ok(())
+        })?;
+        Queue { bytes, is_ended }.refill(peer)
     }
 }
 
@@ -66,9 +99,9 @@ impl Warden {
         let wanted = all.iter().map(|it| it.0.each_ref().map(|end| end.description.clone()));
         let made = self.make_sockets(&Order::Loops(wanted.collect()))?;
         for (Loop(ends), sockets) in all.iter().zip(made.chunks(2)) {
-            ends.iter()
-                .zip(sockets.iter().rev())
-                .try_for_each(|(it, peer)| it.unread.refill(peer))?;
+            for ((end, socket), peer) in ends.iter().zip(sockets).zip(sockets.iter().rev()) {
+                end.refill(socket, peer)?;
+            }
             for (end, socket) in ends.iter().zip(sockets) {
                 end.has_shut_reading.then(|| shutdown(socket, Shutdown::Read));
                 end.description.complete(socket, &self.user)?;

@@ -230,11 +230,29 @@ pub(super) fn uncarried(socket: &OwnedFd) -> Option<&'static str> {
 
 /// Runs `work` while the socket can hold `bytes` that are yet to be sent.
 pub(super) fn with_room_for<T>(socket: &OwnedFd, bytes: usize, work: impl FnOnce() -> T) -> T {
-    let [size, chosen] = [SO_SNDBUF, SO_BUF_LOCK].map(|it| number(socket, SOL_SOCKET, it));
-    // Only root can pass the machine's limit.
-    let resize = |bytes| {
-        [SO_SNDBUF, SO_SNDBUFFORCE].map(|it| set_number(socket, SOL_SOCKET, it, bytes).ok())
-    };
+    with_buffer(socket, [SO_SNDBUF, SO_SNDBUFFORCE], bytes, work)
+}
+
+/// Runs `work` while the TCP socket can hold `bytes` that it has received.
+pub(super) fn with_room_to_receive<T>(
+    socket: &OwnedFd,
+    bytes: usize,
+    work: impl FnOnce() -> T,
+) -> T {
+    // This grows a buffer that the kernel tunes, as traffic has grown the old one, and takes no privilege.
+    for mark in [bytes as i32, 1] {
+        set_number(socket, SOL_SOCKET, SO_RCVLOWAT, mark).ok();
+    }
+    match number(socket, SOL_SOCKET, SO_RCVBUF) {
+        Ok(size) if size as usize >= 2 * bytes => work(),
+        _ => with_buffer(socket, [SO_RCVBUF, SO_RCVBUFFORCE], bytes, work),
+    }
+}
+
+/// Only root can pass the machine's limit, with the second of the `names`.
+fn with_buffer<T>(socket: &OwnedFd, names: [i32; 2], bytes: usize, work: impl FnOnce() -> T) -> T {
+    let [size, chosen] = [names[0], SO_BUF_LOCK].map(|it| number(socket, SOL_SOCKET, it));
+    let resize = |bytes| names.map(|it| set_number(socket, SOL_SOCKET, it, bytes).ok());
     resize(bytes.clamp(64 << 10, 1 << 28) as i32);
     let result = work();
     size.map(|size| resize(size / 2)).ok();

@@ -86,7 +86,8 @@ impl Queue {
 
     pub fn refill_and(&self, sender: &OwnedFd, before_end: impl FnOnce()) -> io::Result<()> {
         let (size, flags) = (self.bytes.len(), SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
-        if size > 0 && with_room_for(sender, size, || send(sender, &self.bytes, flags))? != size {
+        let room = size + unacknowledged_bytes(sender).unwrap_or(0);
+        if size > 0 && with_room_for(sender, room, || send(sender, &self.bytes, flags))? != size {
             return Err(io::Error::other(format!(
                 "{size} bytes do not fit in a socket; see net.core.wmem_max"
             )));

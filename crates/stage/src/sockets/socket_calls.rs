@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::path::PathBuf;
 
+pub(crate) use driftline_node::sys::is_at_mark;
 use driftline_twin::trace::Thread;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -14,8 +15,6 @@ use rustix::net::{
     send,
 };
 use serde::{Deserialize, Serialize};
-
-const SIOCATMARK: libc::Ioctl = 0x8905;
 
 /// The kernel's numbers for the states of TCP.
 pub(crate) mod state {
@@ -163,11 +162,6 @@ pub(crate) fn unacknowledged_bytes(socket: impl AsFd) -> io::Result<usize> {
     ask(socket, libc::TIOCOUTQ).map(|count| count as usize)
 }
 
-/// Whether the next byte to be read is an urgent one.
-pub(crate) fn is_at_mark(socket: impl AsFd) -> bool {
-    ask(socket, SIOCATMARK).is_ok_and(|it| it != 0)
-}
-
 /// Unlike any other way to ask, this leaves a waiting error where it is.
 pub(crate) fn readiness(socket: impl AsFd) -> PollFlags {
     let wanted = PollFlags::IN | PollFlags::OUT | PollFlags::PRI | PollFlags::RDHUP;
@@ -178,7 +172,7 @@ pub(crate) fn readiness(socket: impl AsFd) -> PollFlags {
 
 fn ask(socket: impl AsFd, request: libc::Ioctl) -> io::Result<i32> {
     let mut answer = 0;
-    // SAFETY: both requests write one number.
+    // SAFETY: the request writes one number.
     check(unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), request, &raw mut answer) })?;
     Ok(answer)
 }

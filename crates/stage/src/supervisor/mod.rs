@@ -16,6 +16,7 @@ pub(crate) mod maker;
 pub(crate) mod output_openings;
 pub(crate) mod owners;
 pub(crate) mod pids;
+mod pipeline;
 pub(crate) mod plumbing;
 pub(crate) mod preload;
 pub(crate) mod proc_lookups;
@@ -426,6 +427,7 @@ impl Warden {
             ToWarden::TerminateAll => self.terminate_all(),
             ToWarden::KillAll => self.cell.kill_program(),
             ToWarden::Inspect => self.inspect()?,
+            ToWarden::InspectPipeline(new) => self.inspect_pipeline(new)?,
             ToWarden::KeepFiles => self.keep_files()?,
             ToWarden::GrantLease => self.replace_lease(Lease::new())?,
             ToWarden::EndLease => {

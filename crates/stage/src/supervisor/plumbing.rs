@@ -9,6 +9,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
 use driftline_node::users::Owner;
 pub(crate) use driftline_twin::procfs::mount_detached;
+use rustix::event::PollFlags;
 use rustix::fs::{CWD, Mode, OFlags, Uid, fchown, fcntl_setfl, fstat, open, openat};
 use rustix::mount::{MoveMountFlags, move_mount};
 use rustix::pipe::{
@@ -22,6 +23,7 @@ use crate::files::fifos::Cover;
 use crate::files::scratch::Scratch;
 use crate::pipe_buffers::whole_buffers;
 use crate::protocol::leash::Piped;
+use crate::sockets::socket_calls::readiness;
 
 /// Enough to keep a program busy while the next bytes cross the network.
 const PIPE_BYTES: usize = 256 << 10;
@@ -38,6 +40,9 @@ pub(crate) struct Plumbing {
     pipes: Vec<Option<(OwnedFd, Option<usize>)>>,
     /// A second writer of the input, so that the node's death does not look like its end.
     input_writer: Option<OwnedFd>,
+    /// Takes the place of that once the input has ended, since a pipe that nobody has open forgets its bytes.
+    input_reader: Option<OwnedFd>,
+    has_dropped_input: bool,
     pub covers: Vec<Cover>,
     /// Of the file systems that are attached nowhere. Each keeps its stream from ending, but to close one waits for
     /// every processor, so that is put off until the program has begun.
@@ -125,7 +130,20 @@ impl Plumbing {
     }
 
     pub fn end_input(&mut self) {
-        self.input_writer = None;
+        let Some(writer) = self.input_writer.take().filter(has_bytes) else { return };
+        if is_broken(&writer) {
+            self.has_dropped_input = true;
+        } else {
+            self.input_reader = reopen(&writer, OFlags::RDONLY | OFlags::NONBLOCK).ok();
+        }
+    }
+
+    /// Whether the pipe of standard input has had bytes that no process can read any more.
+    pub fn is_input_left_unread(&mut self) -> bool {
+        let ours = self.input_reader.take();
+        let writer = ours.and_then(|it| reopen(&it, OFlags::WRONLY | OFlags::NONBLOCK).ok());
+        self.has_dropped_input
+            || writer.iter().chain(&self.input_writer).any(|it| has_bytes(it) && is_broken(it))
     }
 
     /// A copy of what is in each pipe, which stays there in case the move is called off.
@@ -244,4 +262,13 @@ fn mount_id(file: &OwnedFd) -> io::Result<u32> {
     let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd()))?;
     let id = info.lines().find_map(|line| line.strip_prefix("mnt_id:")?.trim().parse().ok());
     id.ok_or_else(|| io::Error::other("the kernel gives no mount id"))
+}
+
+fn has_bytes(pipe: &OwnedFd) -> bool {
+    rustix::io::ioctl_fionread(pipe).is_ok_and(|it| it > 0)
+}
+
+/// Whether the pipe of this writing end has no reader.
+pub(super) fn is_broken(writer: &OwnedFd) -> bool {
+    readiness(writer).contains(PollFlags::ERR)
 }

@@ -15,6 +15,7 @@ crate::tests! {
     a_removal_resets_half_an_answer,
     its_caller_shows_all_of_stderr_once_though_the_leader_dies,
     a_slow_one_shows_all_of_a_retired_workers_though_the_leader_is_drained,
+    and_calls_no_worker_lost_that_has_retired_meanwhile,
     and_though_the_service_is_removed,
     and_though_it_is_removed_with_a_full_log,
     and_with_a_worker_that_waits_to_write,
@@ -38,13 +39,7 @@ crate::tests! {
 }
 
 fn serve_script(rig: &Rig, flags: &str, script: &str) -> SocketAddr {
-    let words =
-        format!("serve --name {NAME} -d --workers 1 --listen n0=127.0.0.1:0 {flags} -- python3 -c");
-    rig.run(0, driftline(rig, &words).arg(script).current_dir(rig.0.dir()))
-        .finish()
-        .trim()
-        .parse()
-        .unwrap()
+    serve_one(rig, flags, &["python3", "-c", script])
 }
 
 /// Flags, and the start of a program that has one connection as the descriptors `source` and `sink`.
@@ -172,6 +167,21 @@ fn shows_all_late(count: usize, command: fn(&str) -> String) {
     });
     eventually("every line", || reading.is_finished().then_some(()));
     assert_eq!(reading.join().unwrap(), (vec![], count), "lines due and shown instead; the end");
+}
+
+fn and_calls_no_worker_lost_that_has_retired_meanwhile() {
+    let rig = start(5, ArbiterKind::Embedded);
+    let mut serve = stopped_caller(&rig);
+    ok(&rig, "service scale echo 0");
+    eventually("it retires", || list(&rig)[0]["workers"].get(0).is_none().then_some(()));
+    let leader = list(&rig)[0]["leader"].clone();
+    ok(&rig, &format!("drain {} --close-doors", leader.as_str().unwrap()));
+    kill_process(Pid::from_child(&serve.0), Signal::CONT).unwrap();
+    // Nothing shows when it has heard from the next leader, which settles in 2.4 s.
+    std::thread::sleep(Duration::from_secs(6));
+    kill_process(Pid::from_child(&serve.0), Signal::TERM).unwrap();
+    let said = io::read_to_string(serve.0.stderr.take().unwrap()).unwrap();
+    assert!(!said.contains("lost"), "{said}");
 }
 
 /// Its worker logs and runs the line that `call` sends it.

@@ -3,6 +3,7 @@
 pub mod deadlines;
 pub mod drains;
 pub mod endings;
+pub mod exits;
 pub mod faults;
 pub mod partitions;
 pub mod register;
@@ -11,6 +12,7 @@ pub mod seeded;
 pub mod servers;
 pub mod starts;
 pub mod stored;
+pub mod unread;
 pub mod updates;
 
 use std::io::{self, Read, Write};
@@ -53,6 +55,19 @@ fn serve(rig: &Rig, doors: &[usize], workers: usize) -> Vec<SocketAddr> {
     let printed =
         ok(rig, &format!("serve --name {NAME} --detach {doors} --workers {workers} -- cat"));
     printed.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+/// One worker behind one door, in the cluster's directory.
+fn serve_one(rig: &Rig, flags: &str, command: &[&str]) -> SocketAddr {
+    let words = format!("serve --name {NAME} -d --workers 1 --listen n0=127.0.0.1:0 {flags} --");
+    let mut serve = driftline(rig, &words);
+    rig.run(0, serve.args(command).current_dir(rig.0.dir())).finish().trim().parse().unwrap()
+}
+
+/// Sends a request, and reads the answer to its end.
+fn exchange(door: SocketAddr, request: &str) -> Result<String, io::ErrorKind> {
+    let sent = connect(door).and_then(|mut it| it.write_all(request.as_bytes()).map(|()| it));
+    sent.and_then(io::read_to_string).map_err(|it| it.kind())
 }
 
 fn list(rig: &Rig) -> Vec<Value> {

@@ -12,6 +12,8 @@ crate::tests! {
     no_request_is_lost_to_an_update_of_programs,
     no_request_is_lost_to_an_update_of_servers,
     a_command_that_fails_leaves_the_old_workers,
+    so_does_one_that_leaves_a_child_running,
+    a_pipeline_passes_only_if_all_its_parts_live,
     it_outlives_its_leader_in_the_trial_and_its_command_in_the_roll,
     a_node_that_missed_it_never_starts_the_old_command,
     cordoned_copies_hold_no_update_up,
@@ -187,6 +189,35 @@ select.select([socket.create_server((\"\", 8000))], [], []); sys.exit(\"no such 
     ok(&rig, "service scale echo 3");
     await_workers(&rig, 3);
     assert_eq!(answer(door), "old");
+}
+
+fn so_does_one_that_leaves_a_child_running() {
+    const FAILING: &str = "setsid sleep 1000 & sleep 1; echo no database >&2; exit 3";
+    let rig = start(3, ArbiterKind::Embedded);
+    let serve = "serve --name echo -d --listen 127.0.0.1:0 --workers 1";
+    let listens = format!("setsid python3 -c \"$0\" never & {FAILING}");
+    let door = doors_of(server(&rig, serve, "", "old"))[0];
+    fails(
+        server(&rig, "service update echo", &listens, "never").output(),
+        &["no database", "status 3"],
+    );
+    assert_eq!(answer(door), "old");
+    ok(&rig, "service remove echo");
+    let door = doors_of(program(&rig, serve, "old"))[0];
+    let update = driftline(&rig, "service update echo -- sh -c").arg(FAILING).output();
+    fails(update, &["no database", "status 3"]);
+    assert_eq!(answer(door), "old");
+}
+
+fn a_pipeline_passes_only_if_all_its_parts_live() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let door =
+        doors_of(program(&rig, "serve --name echo -d --listen 127.0.0.1:0 --workers 1", "old"))[0];
+    let update = |line: &str| driftline(&rig, "service update echo -- sh -c").arg(line).output();
+    fails(update("cat | (sleep 1; no-such-command)"), &["no-such-command", "its pipeline"]);
+    assert_eq!(answer(door), "old");
+    succeeds(update("cat | while read -r _; do echo new; done"));
+    assert_eq!(answer(door), "new");
 }
 
 /// Each new worker waits for a file, before it listens.

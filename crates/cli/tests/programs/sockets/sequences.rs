@@ -83,6 +83,21 @@ fn so_is_a_tcp_connection_with_both_ends_in_the_stage() {
 }
 
 #[test]
+fn what_such_a_connection_has_received_outlasts_its_senders_close() {
+    const PROGRAM: &str = "
+with socket.create_server(('127.0.0.1', 0)) as listener:
+    sender = socket.create_connection(listener.getsockname()); receiver = listener.accept()[0]
+# It grows the buffer, as much traffic does.
+for mark in 1 << 20, 1: receiver.setsockopt(1, socket.SO_RCVLOWAT, mark)
+sender.sendall(bytes(600_000)); receiver.send(b'!')
+receiver.recv(600_000, socket.MSG_PEEK | socket.MSG_WAITALL)
+pause()
+sender.close()
+assert len(receiver.recv(600_000, socket.MSG_WAITALL)) == 600_000";
+    moves(&open_to_all(), PROGRAM);
+}
+
+#[test]
 fn by_default_a_udp_socket_moves_only_until_it_has_a_port() {
     let rig = open_to_all();
     let make = "it = socket.socket(type=2); it.setsockopt(1, socket.SO_BROADCAST, 1)";
@@ -98,6 +113,7 @@ fn a_udp_socket_that_is_seen_to_do_more_than_send_stays() {
     for (code, why) in [
         ("it.bind(('', 7000))", "where senders look for it"),
         ("it.bind(('127.0.0.1', 0))", "where senders look for it"),
+        ("it.bind(('127.0.0.2', 0)); it.connect(('127.0.0.1', 7000))", "bound to an address"),
         (echo, "has got datagrams"),
         (&format!("{echo}; it.recv(1)"), "has got datagrams"),
         ("it.connect(('127.0.0.1', 53))", "looked that name up"),

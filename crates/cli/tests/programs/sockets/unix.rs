@@ -279,3 +279,14 @@ threading.Thread(target=lambda: listener.accept()[0].send(b'x'), daemon=True).st
     [caller, busy, free].into_iter().for_each(|it| drop(it.finish()));
     assert_eq!(said, "served", "it waits for the busy server");
 }
+
+#[test]
+fn bytes_for_a_path_where_nobody_listens_fail_the_line() {
+    const SENDER: &str = "
+import socket
+with socket.socket(socket.AF_UNIX) as it: it.connect('shared.sock'); it.sendall(b'job')";
+    let rig = rig();
+    rig.write("sender.py", SENDER);
+    let job = start(&rig, "--connect-unix shared.sock", "sender.py");
+    job.finish().expect(125, &["has not got all the bytes"]);
+}

@@ -99,6 +99,11 @@ impl Sockets {
         self.server.as_ref().is_some_and(Server::is_accepting)
     }
 
+    /// Whether it is unknown of some connection if the program has accepted it.
+    pub fn has_loans(&self) -> bool {
+        self.server.as_ref().is_some_and(Server::has_loans)
+    }
+
     /// Leaves all further connections to the listener's other sharers.
     pub fn stop_accepting(&mut self) {
         self.server.iter_mut().for_each(|server| server.is_stopped = true);

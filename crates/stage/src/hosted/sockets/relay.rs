@@ -111,6 +111,16 @@ struct ToSocket {
     has_told_refusal: bool,
     /// The other side was reset or lost, perhaps after a clean end of this direction.
     ends_in_reset: bool,
+    /// Takes the place of the next read. After a move the end is simply read again.
+    #[serde(skip)]
+    inquiry: Option<Inquiry>,
+}
+
+/// The steps by which a declared connection finds out, at its end, whether its peer has closed with bytes unread.
+#[derive(Clone, Copy)]
+enum Inquiry {
+    Poll,
+    Status,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -478,7 +488,11 @@ impl Relay {
         if to_stream.ending.is_some() {
             return false;
         }
-        let received = socket.receive(ready, buffer);
+        let received = socket.receive(ready, buffer).and_then(|it| match it {
+            // Only records can mark it, and the peer must not take it for an ordinary byte.
+            Some((Kind::Urgent, _)) if self.decoder.is_none() => Err(Errno::NOTSUP),
+            it => Ok(it),
+        });
         received.iter().flatten().for_each(|&(_, count)| self.delivery.on_sent(count));
         match received {
             Ok(Some((_, count))) if to_stream.is_refused => {

@@ -80,6 +80,10 @@ impl Server {
         self.accepting.is_some()
     }
 
+    pub fn has_loans(&self) -> bool {
+        !self.loans.is_empty()
+    }
+
     /// Whether the supervisor has yet to hand over the far end of some connection.
     pub fn is_dialling(&self) -> bool {
         self.loans.values().any(|it| it.place == Place::Dialling)
@@ -141,6 +145,9 @@ impl Server {
         }
         if self.loans.values().any(|it| it.place == Place::Overdue) {
             turn.line.service().into_iter().for_each(Membership::on_overdue);
+        }
+        if !self.is_listening && std::mem::take(&mut self.has_told_listening) {
+            turn.line.service().into_iter().for_each(Membership::on_withdrawn);
         }
         self.pass_on(table, all, now);
         self.rest.take_if(|&mut (until, closed)| until <= now || closed != table.closed);

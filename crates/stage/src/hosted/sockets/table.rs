@@ -61,7 +61,11 @@ pub(super) struct Caller<'a, 'b> {
 
 impl Caller<'_, '_> {
     pub fn call(&mut self, request: Request) -> CallId {
-        let call = self.cx.call(request);
+        self.call_within(request, None)
+    }
+
+    pub fn call_within(&mut self, request: Request, timeout: Option<Duration>) -> CallId {
+        let call = self.cx.call_within(request, timeout);
         self.calls.insert(call, self.relay);
         call
     }

@@ -1,9 +1,10 @@
 //! A relay's calls on its stream.
 
-use bytes::Bytes;
+use std::time::Duration;
+
 use driftline_core::{CallError, CallId, Descriptor, Direction, Interest, Reply, Request, Status};
 
-use super::{Connecting, Ending, Peer, READ_BYTES_MIN, Relay, Role, ToSocket};
+use super::{Connecting, Ending, Inquiry, Peer, READ_BYTES_MIN, Relay, Role, ToSocket};
 use crate::hosted::sockets::records::{self, Kind};
 use crate::hosted::sockets::table::Caller;
 
@@ -13,7 +14,12 @@ impl Relay {
         if let Some(Connecting { name, call: call @ None, .. }) = &mut self.connecting {
             *call = Some(caller.call(Request::Connect { name: name.clone() }));
         }
-        let Some(stream) = self.stream else { return };
+        let Some(stream) = self.stream else {
+            if self.connecting.is_none() {
+                self.drop_writes();
+            }
+            return;
+        };
         let (next_read, awaits_receipt) = (self.next_read(), self.awaits_receipt());
         let (is_short, is_declared) = (self.is_short(), self.is_declared());
         self.control.iter_mut().for_each(|it| it.call(caller, !self.is_closed));
@@ -49,7 +55,15 @@ impl Relay {
                 caller.cx.call(shut_down(Direction::Read));
             }
         } else if let Some(max) = next_read {
-            to_socket.reading = Some((caller.call(Request::Read { from: stream, max }), max));
+            let call = match to_socket.inquiry.take() {
+                None => caller.call(Request::Read { from: stream, max }),
+                Some(Inquiry::Poll) => {
+                    let poll = Request::Wait(vec![(stream, Interest::Broken)]);
+                    caller.call_within(poll, Some(Duration::ZERO))
+                }
+                Some(Inquiry::Status) => caller.call(Request::Status(stream)),
+            };
+            to_socket.reading = Some((call, max));
         }
         // A Unix socket's peer learns of a refusal before it writes, and any other only of a close.
         let is_watched = (to_socket.has_ended || self.is_unix) && to_stream.ending.is_none()
@@ -100,8 +114,7 @@ impl Relay {
                 Ok(_) => drop(self.to_stream.writes.pop_front()),
                 Err(_) if is_passing => {}
                 Err(error) => {
-                    let is_data = |it: Bytes| self.decoder.is_none() || records::is_data(&it);
-                    self.to_stream.has_discarded |= self.to_stream.writes.drain(..).any(is_data);
+                    self.drop_writes();
                     self.to_stream.is_refused = true;
                     self.is_lost |= error != CallError::BrokenPipe;
                 }
@@ -110,7 +123,12 @@ impl Relay {
             let to_stream = &mut self.to_stream;
             match result {
                 Ok(Reply::Ready(_)) if !to_stream.has_no_reader => to_stream.has_no_reader = true,
-                Ok(Reply::Ready(_) | Reply::Status(Status { writing_lost: true, .. })) => {
+                Ok(
+                    Reply::Ready(_)
+                    | Reply::Status(
+                        Status { writing_lost: true, .. } | Status { is_left_unread: true, .. },
+                    ),
+                ) => {
                     (to_stream.peer, self.to_socket.ends_in_reset) = (Peer::Gone, true);
                 }
                 Ok(Reply::Status(Status { is_half_closed: true, .. })) => {
@@ -124,6 +142,13 @@ impl Relay {
             self.stream = None;
         }
         is_passing
+    }
+
+    /// No stream will take them. Every write that is not saved ends here.
+    fn drop_writes(&mut self) {
+        let mut writes = self.to_stream.writes.drain(..);
+        self.to_stream.has_discarded |=
+            writes.any(|it| self.decoder.is_none() || records::is_data(&it));
     }
 
     /// The most that the read which is due may bring. A write fills the stream's window until its last byte is
@@ -150,6 +175,15 @@ impl Relay {
                 self.to_socket.last_read_bytes = chunks.iter().map(|it| it.len() as u32).sum();
                 chunks.iter().for_each(|chunk| self.take_in(chunk));
             }
+            Ok(Reply::End | Reply::Status(Status { asks_if_broken: true, .. }))
+                if self.is_declared() =>
+            {
+                self.to_socket.inquiry = Some(Inquiry::Poll)
+            }
+            Ok(Reply::Ready(_)) | Err(CallError::WouldBlock) => {
+                self.to_socket.inquiry = Some(Inquiry::Status)
+            }
+            Ok(Reply::Status(Status { is_left_unread: true, .. })) => self.on_lost(),
             Ok(_) => self.to_socket.has_ended = true,
             Err(_) if self.to_socket.is_refused && !self.awaits_receipt() => {}
             Err(error) if error.may_be_retried() => {}

@@ -1,0 +1,13 @@
+# A door reset clients that only waited
+
+Status: fixed. Tests: `services::exits::clients_wait_through_the_exits_of_a_server_that_limits_its_requests` and `doors::connections_that_find_the_listeners_backlog_full_wait`.
+
+**How it showed.** In an independent test of the services, a server that exits after six requests cost 13 of 20 waiting clients their connections. And of 5,000 clients of one busy worker, those past the 4,096th were reset.
+
+**Cause.** The 4 s that a service may be without a worker counted from a connection's arrival, so its time behind busy workers used them up. And a full backlog, which may be tried again, was taken for a refusal.
+
+**Fix.** Only the time between refusals counts, and it starts again whenever the door sees a connection accepted. A connection that finds the backlog full tries again, and the door lets no later one in meanwhile.
+
+To count simply from the first refusal would break the promise of 5 s: a try can wait 4.4 s for a dead node before it is refused. So for 4 s after the loss of a node, the old count from the arrival holds.
+
+**Cost.** With a slow arbiter, a connection to a service that has no worker is reset later than after 4 s.
