@@ -27,6 +27,7 @@ pub use files::remote_caches;
 use hosted::Stage;
 pub use protocol::activity::{Activity, Change, Denials, Observe, OutputFile};
 pub use protocol::attributes::Attributes;
+pub use protocol::description::{Describer, DiskDescription, Way};
 pub use protocol::plan::{
     Directory, Exit, FileAttributes, FileRange, FileState, Inherited, Input, NamedJobserver, Order,
     Plan, Report, RingUse, StdinFile, UnixPath, UnknownPids, Want, fatal_signal,

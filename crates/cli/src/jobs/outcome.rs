@@ -41,8 +41,15 @@ impl Outcome {
             );
             errors.extend(named_files::check_met(&who, &stage.activity).err());
             if is_callers_machine {
-                let checked = named_files::check_unmissed(&who, denials);
+                let checked = named_files::check_exit(&who, denials, stage.exit.as_ref());
                 has_diverged |= checked.map_err(|error| errors.push(error)).is_err();
+            } else if let Some(path) = denials.refused().next() {
+                has_diverged = true;
+                errors.push(anyhow!(
+                    "{who} was denied {}, and only on its caller's machine can this command tell \
+                     whether that has mattered; run it there",
+                    path.display()
+                ));
             } else {
                 warnings.extend(denials.paths().map(|it| {
                     format!("{who} could not look for {} on its caller's machine", it.display())

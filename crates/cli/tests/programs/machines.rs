@@ -1,5 +1,7 @@
 //! Machines with disks of their own. A line does what it does under bash, or fails and names the path.
 
+mod masks;
+
 use std::ops::Deref;
 use std::process::Command;
 

@@ -1,8 +1,8 @@
 //! Mounts that give a stage only the `Sight` that it may have.
 //!
 //! A masked directory is covered by a FUSE file system, since no mode would stop root, and a name that is missing
-//! here must not pass for one that the caller lacks. That has only the ways to what is in sight below it, which is
-//! mounted there again. `mask_server` answers for it.
+//! here must not pass for one that the caller lacks. That has only what the caller has described, and the ways to what is in
+//! sight below it, which is mounted there again. `mask_server` answers for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -17,6 +17,7 @@ use rustix::process::{chroot, fchdir};
 use crate::files::mask_server::{self, Entry, Outline};
 use crate::files::mounts;
 use crate::files::sight::{Access, Sight};
+use crate::protocol::description::Link;
 use crate::supervisor::cell::Cell;
 use crate::supervisor::plumbing::{mount_fuse, open_fuse};
 use crate::supervisor::user::User;
@@ -54,7 +55,7 @@ impl Mask {
         // The paths come from the caller's word, and a mask has no modes that would stop anybody on the way.
         let is_closed = |path: &Path| {
             let mut described = plan.callers_directories.iter();
-            described.any(|(way, it)| way == path && !it.may_be_entered())
+            described.any(|(way, it)| way == path && !it.grants(libc::X_OK))
         };
         let find = |(path, access): (PathBuf, _)| {
             let mut ways = path.ancestors().skip(1);
@@ -97,7 +98,10 @@ impl Mask {
                 mounts::clone_tree(&region.original)?
             });
             if region.access == Access::ReadOnly {
-                trees.last().into_iter().try_for_each(mounts::make_read_only)?;
+                trees
+                    .last()
+                    .into_iter()
+                    .try_for_each(|it| mounts::restrict(it, libc::MOUNT_ATTR_RDONLY))?;
             }
         }
         let log = File::from(memfd_create("denials", MemfdFlags::CLOEXEC)?);
@@ -106,9 +110,12 @@ impl Mask {
             let kept =
                 outlines.iter().map(|it| it.0.as_raw_fd()).chain([log.as_raw_fd()]).collect();
             let ids = user.confined_ids();
-            let serve = || _ = mask_server::serve(&outlines, &log, ids);
+            let serve = || _ = mask_server::serve(&outlines, plan, &log, ids);
             cell.fork_first_helper(kept, serve)?;
         }
+        // Whoever chooses where a path leads, or hides a part of `/etc`, could mislead a set-user-ID program.
+        let is_reshaped = outlines.iter().any(|it| it.1.has_callers_link())
+            || regions.iter().any(|it| sight.is_displaced(&it.path));
         // What follows waits for the server, and must fail if that dies.
         drop(outlines);
         for (region, tree) in regions.iter().zip(&trees) {
@@ -116,6 +123,9 @@ impl Mask {
             if region.path.parent().is_none() {
                 fchdir(tree).and_then(|()| chroot("."))?;
             }
+        }
+        if is_reshaped && !user.is_root() {
+            mounts::restrict(&mounts::find("/".as_ref())?, libc::MOUNT_ATTR_NOSUID)?;
         }
         Ok(is_served.then_some(log))
     }
@@ -126,8 +136,8 @@ impl Mask {
         self.log.read_exact_at(&mut bytes, self.read_bytes)?;
         let (mut denials, mut unread) = (Denials::default(), &bytes[..]);
         // The last entry may be half written.
-        while let Ok((path, rest)) = driftline_codec::take(unread) {
-            denials.add(path);
+        while let Ok(((miss, path), rest)) = driftline_codec::take(unread) {
+            denials.add(miss, path);
             unread = rest;
         }
         self.read_bytes += (bytes.len() - unread.len()) as u64;
@@ -135,38 +145,44 @@ impl Mask {
     }
 }
 
-/// The ways from a masked directory to the regions below it, and the links on those ways that lead into sight,
-/// as `/bin` and `/var/run` do. Also the directories that the caller has described, with nothing else in them.
+/// The directories and links that the caller has described in a masked directory, and the ways to the regions below it.
 ///
-/// Any other way is shown as the node has it. The caller lacks it, or it leads to a path that only this node declares.
+/// A way that the caller has not described is shown as the node has it. The caller lacks it, or it leads to a path that
+/// only this node declares. Of its own links the node shows only those that every system has, such as `/bin`.
 fn outline(top: &Region, regions: &[Region], sight: &Sight, plan: &Plan) -> Outline {
+    let is_inside =
+        |path: &Path| path.starts_with(&top.path) && sight.access(path) == Access::Masked;
     let below = || regions.iter().filter(|it| it.path.starts_with(&top.path));
     let ways = below().flat_map(|it| it.path.ancestors().skip(1));
     let ways = BTreeSet::from_iter(ways.filter(|it| it.starts_with(&top.path)));
-    let link = |path: PathBuf| {
-        let target = fs::read_link(&path).ok()?;
-        let is_in_sight = sight.access(&path.canonicalize().ok()?) != Access::Masked;
-        let attributes = lstat(&path).ok().filter(|_| is_in_sight)?.into();
-        Some((path, Entry::Link(target, attributes)))
-    };
-    let masked = ways.iter().filter(|it| sight.access(it) == Access::Masked);
-    let names = masked.flat_map(fs::read_dir).flatten().flatten();
-    let links = names.filter(|it| it.file_type().is_ok_and(|it| it.is_symlink()));
+    let entries =
+        ["/", "/var"].into_iter().filter(|it| ways.contains(Path::new(it))).flat_map(fs::read_dir);
+    let systems = entries.flatten().flatten().filter_map(|it| {
+        let path = it.path();
+        let target = fs::read_link(&path)
+            .ok()
+            .filter(|it| is_inside(&path) && sight.is_systems(&path, it))?
+            .into();
+        let attributes = lstat(&path).ok()?.into();
+        Some((path, Entry::Link(Link { target, attributes })))
+    });
+    let systems = BTreeMap::from_iter(systems);
+    let links = plan.callers_description.links.iter().map(|(path, link)| (Path::new(path), link));
+    let links = links.filter(|it| is_inside(it.0)).map(|(path, link)| {
+        let is_nodes = fs::read_link(path).is_ok_and(|it| it == link.target);
+        let entry = if is_nodes { Entry::Link } else { Entry::CallersLink };
+        (path.into(), entry(link.clone()))
+    });
     let described = plan.callers_directories.iter().map(|(path, it)| (Path::new(path), *it));
-    let mut shown = BTreeMap::from_iter(described.filter(|it| it.0.starts_with(&top.path)));
+    let described =
+        described.filter(|it| it.0.starts_with(&top.path) && !systems.contains_key(it.0));
+    let mut shown = BTreeMap::from_iter(described);
     let undescribed = Vec::from_iter(ways.iter().filter(|it| !shown.contains_key(*it)));
     shown.extend(undescribed.into_iter().filter_map(|&it| Some((it, Directory::at(it)?))));
-    // Of two entries for one path, the later counts.
     let hidden = below().map(|it| (it.path.clone(), Entry::Hidden(it.kind)));
     let hidden = hidden.chain(ways.iter().map(|it| (it.into(), Entry::Hidden(libc::S_IFDIR))));
     let shown = shown.into_iter().map(|(path, it)| (path.into(), Entry::Directory(it)));
-    Outline::new(hidden.chain(shown).chain(links.filter_map(|it| link(it.path()))))
-}
-
-impl Directory {
-    fn may_be_entered(&self) -> bool {
-        self.access & libc::X_OK as u32 != 0
-    }
+    Outline::new(systems.into_iter().chain(links).chain(hidden).chain(shown))
 }
 
 fn explain(error: io::Error) -> String {

@@ -1,33 +1,44 @@
-//! The process that answers for a stage's masked directories. It denies every name that leads to nothing in sight.
+//! The process that answers for a stage's masked directories, by what the caller has described of them.
 //!
-//! A program may take that error for a file's absence, which is right only if the caller lacks the file too. So
-//! each path is logged for the client. The kernel asks for one name at a time, and the rest of the path is
-//! in the system call in which the thread waits.
+//! A name that the caller lacked is absent, and any other that leads to nothing in sight is denied. A program may
+//! take either for a file's absence, so each is logged, and the caller checks it against its own files.
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use bytes::Buf;
 use driftline_twin::trace::Thread;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
-use crate::files::file_calls::string_at;
+use crate::files::sought::Sought;
 use crate::fuse_wire::{self, *};
+use crate::moving::criu::Criu;
 use crate::moving::parking::has_only;
+use crate::protocol::activity::Miss;
+use crate::protocol::description::{ATTRIBUTE, Link};
 use crate::supervisor::cell::WARDEN;
 use crate::supervisor::inquiry::await_call;
-use crate::system_call::SystemCall;
-use crate::{Denials, Directory, FileAttributes};
+use crate::{Denials, Directory, Plan};
+
+/// The requests that need the file itself.
+const USES: [u32; 9] =
+    [ACCESS, GETATTR, SETATTR, OPEN, READDIR, READLINK, STATFS, SETXATTR, REMOVEXATTR];
+/// Those that change the names in a directory.
+const CHANGES: [u32; 10] =
+    [CREATE, TMPFILE, MKNOD, MKDIR, SYMLINK, LINK, UNLINK, RMDIR, RENAME, RENAME2];
 
 pub(super) enum Entry {
     Directory(Directory),
-    Link(PathBuf, FileAttributes),
+    /// The node has the same.
+    Link(Link),
+    /// Only the caller's word says where it leads, so nothing follows it that has more than the user's rights.
+    CallersLink(Link),
     /// Of this one the mask knows only the kind, which lets something be mounted on it.
     Hidden(u32),
 }
@@ -35,24 +46,21 @@ pub(super) enum Entry {
 /// All that one file system has, in order. So its root comes first, and has the number 1.
 pub(super) struct Outline(Vec<(PathBuf, Entry)>);
 
-/// `ids` are those of the stage's user, unless that is root.
+struct Server<'a> {
+    plan: &'a Plan,
+    log: &'a File,
+    logged: Denials,
+    /// Those of the stage's user, unless that is root.
+    ids: Option<[u32; 2]>,
+}
+
 pub(super) fn serve(
     outlines: &[(OwnedFd, Outline)],
-    mut log: &File,
+    plan: &Plan,
+    log: &File,
     ids: Option<[u32; 2]>,
 ) -> io::Result<()> {
-    let mut logged = Denials::default();
-    let mut deny = |thread: i32, path: PathBuf| {
-        if thread != WARDEN {
-            // The user must not learn what a set-user-ID program looks for.
-            let is_users = |it: &Thread| ids.is_none_or(|ids| has_only(*it, ids));
-            let call = Some(Thread(thread)).filter(is_users).and_then(await_call);
-            let whole = call.as_ref().and_then(|it| complete(&path, Thread(thread), it));
-            if let Some(new) = logged.add(whole.unwrap_or(path).into()) {
-                log.write_all(&driftline_codec::encode(&new).expect("a path can be encoded")).ok();
-            }
-        }
-    };
+    let mut server = Server { plan, log, logged: Denials::default(), ids };
     let mut served = Vec::from_iter(outlines);
     while !served.is_empty() {
         let mut watched = Vec::from_iter(served.iter().map(|it| PollFd::new(&it.0, PollFlags::IN)));
@@ -61,101 +69,148 @@ pub(super) fn serve(
             Vec::from_iter(watched.iter().map(|it| !it.revents().is_empty())).into_iter();
         served.retain(|(device, outline)| {
             is_ready.next() == Some(false)
-                || fuse_wire::serve_one(device, |it| outline.answer(it, &mut deny)).is_ok()
+                || fuse_wire::serve_one(device, |it| server.answer(outline, &it)).is_ok()
         });
     }
     Ok(())
 }
 
 impl Outline {
+    /// Of two entries for one path, the later counts.
     pub fn new(entries: impl Iterator<Item = (PathBuf, Entry)>) -> Self {
         Self(Vec::from_iter(BTreeMap::from_iter(entries)))
     }
 
-    fn answer(
-        &self,
-        Request { opcode, node, thread, body }: Request,
-        deny: &mut impl FnMut(i32, PathBuf),
-    ) -> Result<Vec<u8>, Errno> {
+    pub fn has_callers_link(&self) -> bool {
+        self.0.iter().any(|it| matches!(it.1, Entry::CallersLink(_)))
+    }
+}
+
+impl Server<'_> {
+    fn answer(&mut self, outline: &Outline, request: &Request) -> Result<Vec<u8>, Errno> {
+        let &Request { opcode, node, thread, mut body, .. } = request;
         if opcode == INIT {
             return Ok(structure(64, &[(0, 7), (4, 31)]));
         }
-        let (path, entry) = self.0.get((node as usize).wrapping_sub(1)).ok_or(Errno::NOSYS)?;
-        let denied = match (opcode, entry) {
+        let (path, entry) = outline.0.get((node as usize).wrapping_sub(1)).ok_or(Errno::NOSYS)?;
+        match (opcode, entry) {
             (LOOKUP, _) => {
-                let path = path.join(OsStr::from_bytes(body.strip_suffix(&[0]).unwrap_or(body)));
-                if let Ok(index) = self.0.binary_search_by(|it| it.0.cmp(&path)) {
-                    let found = index as u32 + 1;
-                    let lasting = [(0, found), (16, FOREVER_SECONDS), (24, FOREVER_SECONDS)];
-                    let attributes = self.0[index].1.attributes(40, found);
-                    return Ok(structure(128, &[&lasting[..], &attributes].concat()));
-                }
-                path
+                let name = OsStr::from_bytes(body.strip_suffix(&[0]).unwrap_or(body));
+                let path = path.join(name);
+                let Ok(index) = outline.0.binary_search_by(|it| it.0.cmp(&path)) else {
+                    return Err(self.miss(request, path));
+                };
+                let found = index as u32 + 1;
+                let lasting = [(0, found), (16, FOREVER_SECONDS), (24, FOREVER_SECONDS)];
+                let attributes = outline.0[index].1.attributes(40, found);
+                Ok(structure(128, &[&lasting[..], &attributes].concat()))
             }
-            (GETATTR, Entry::Directory(_) | Entry::Link(..)) => {
+            (GETATTR, Entry::Directory(_) | Entry::Link(_) | Entry::CallersLink(_)) => {
                 let fields = [vec![(0, FOREVER_SECONDS)], entry.attributes(16, node)];
-                return Ok(structure(104, &fields.concat()));
+                Ok(structure(104, &fields.concat()))
             }
-            (ACCESS, _) if thread == WARDEN => return Ok(Vec::new()),
+            (ACCESS, _) if thread == WARDEN => Ok(Vec::new()),
             (ACCESS, Entry::Directory(it)) => {
-                let is_granted = (&body[..]).get_u32_ne() & !it.access == 0;
-                return is_granted.then(Vec::new).ok_or(Errno::ACCESS);
+                it.grants(body.get_i32_ne()).then(Vec::new).ok_or(Errno::ACCESS)
             }
-            (READLINK, Entry::Link(target, _)) => return Ok(target.as_os_str().as_bytes().into()),
+            (READLINK, Entry::Link(it)) => Ok(it.target.as_bytes().into()),
+            (READLINK, Entry::CallersLink(it)) if self.has_only_users_rights(request) => {
+                Ok(it.target.as_bytes().into())
+            }
+            (GETXATTR, _) => self.pass_on_description(body),
             // A directory is also opened just to walk on from it.
-            (OPENDIR, _) => return Ok(structure(16, &[])),
-            (RELEASEDIR, _) => return Ok(Vec::new()),
-            (STATFS, _) => return Ok(structure(80, &[(44, libc::NAME_MAX as u32)])),
-            (ACCESS | GETATTR | SETATTR | OPEN | READDIR, _) => path.clone(),
-            _ => return Err(Errno::NOSYS),
-        };
-        deny(thread, denied);
-        // With most other errors, a search of `PATH` would not go on to the next directory.
-        Err(Errno::ACCESS)
+            (OPENDIR, _) => Ok(structure(16, &[])),
+            (RELEASEDIR, _) => Ok(Vec::new()),
+            // CRIU asks that of each process's root.
+            (STATFS, _) if is_wardens(thread) => Ok(structure(80, &[(44, libc::NAME_MAX as u32)])),
+            // The caller's kernel refuses that too.
+            (_, Entry::Directory(it)) if CHANGES.contains(&opcode) && !it.grants(libc::W_OK) => {
+                Err(Errno::ACCESS)
+            }
+            _ if USES.contains(&opcode) || CHANGES.contains(&opcode) => {
+                Err(self.deny(thread, path.clone()))
+            }
+            _ => Err(Errno::NOSYS),
+        }
     }
+
+    /// The kernel asks for one name at a time. What the thread wants with it is in the call in which it waits.
+    fn miss(&mut self, request: &Request, path: PathBuf) -> Errno {
+        let thread = Thread(request.thread);
+        // The user must not learn what a set-user-ID program looks for, nor make it believe that a file is absent.
+        let is_users = thread.0 != WARDEN && self.has_only_users_rights(request);
+        let call = is_users.then(|| await_call(thread)).flatten();
+        let sought =
+            call.map_or_else(|| Sought::unknown(&path), |it| Sought::by(thread, &it, &path));
+        let is_present = self.plan.callers_description.has(&path);
+        // A call that makes a file goes on to ask for that.
+        if is_present == Some(false) && self.has_users_ids(request) && !sought.is_linked {
+            self.log(thread.0, Miss::Absent, path);
+            return Errno::NOENT;
+        }
+        if !is_users && is_wardens(thread.0) {
+            return Errno::ACCESS;
+        }
+        self.deny(thread.0, sought.needed((is_present == Some(true)).then_some(&path)))
+    }
+
+    fn deny(&mut self, thread: i32, path: PathBuf) -> Errno {
+        self.log(thread, Miss::Refused, path);
+        // With most other errors, a search of `PATH` would not go on to the next directory.
+        Errno::ACCESS
+    }
+
+    fn log(&mut self, thread: i32, miss: Miss, path: PathBuf) {
+        if let Some(new) = (thread != WARDEN).then(|| self.logged.add(miss, path.into())).flatten()
+        {
+            let entry = driftline_codec::encode(&new).expect("a path can be encoded");
+            self.log.write_all(&entry).ok();
+        }
+    }
+
+    fn has_users_ids(&self, request: &Request) -> bool {
+        self.ids.is_none_or(|it| it == request.ids)
+    }
+
+    /// The warden takes the user's ids to follow a path of the program's. Its tools have capabilities besides.
+    fn has_only_users_rights(&self, request: &Request) -> bool {
+        match request.thread {
+            WARDEN => self.has_users_ids(request),
+            thread => self.ids.is_none_or(|ids| has_only(Thread(thread), ids)),
+        }
+    }
+
+    /// See [`ATTRIBUTE`].
+    fn pass_on_description(&self, mut body: &[u8]) -> Result<Vec<u8>, Errno> {
+        let (room, _padding) = (body.get_u32_ne(), body.get_u32_ne());
+        if body.strip_suffix(&[0]) != Some(ATTRIBUTE.as_bytes()) {
+            return Err(Errno::OPNOTSUPP);
+        }
+        let all = (&self.plan.callers_directories, &self.plan.callers_description);
+        driftline_codec::encode(&all)
+            .ok()
+            .filter(|it| it.len() <= room as usize)
+            .ok_or(Errno::RANGE)
+    }
+}
+
+/// Whether it is the warden, or the CRIU that moves the program. A process that is being restored still runs that.
+fn is_wardens(thread: i32) -> bool {
+    // The node may start it by way of a script.
+    let is_criu = |it: PathBuf| {
+        it.ends_with("criu") || Criu::find().and_then(fs::canonicalize).is_ok_and(|ours| ours == it)
+    };
+    thread == WARDEN || fs::read_link(format!("/proc/{thread}/exe")).is_ok_and(is_criu)
 }
 
 impl Entry {
     /// The fields of a `fuse_attr` that begins at this offset.
     fn attributes(&self, offset: usize, node: u32) -> Vec<(usize, u32)> {
         match self {
-            Self::Directory(Directory { attributes, .. }) | Self::Link(_, attributes) => {
-                attributes.fields(offset, node)
-            }
+            Self::Directory(Directory { attributes, .. })
+            | Self::Link(Link { attributes, .. })
+            | Self::CallersLink(Link { attributes, .. }) => attributes.fields(offset, node),
             Self::Hidden(kind) => vec![(offset, node), (offset + 60, *kind), (offset + 64, 1)],
         }
-    }
-}
-
-/// The path that the thread's call wants to find, of which the kernel has come as far as `denied`. For a call that
-/// makes a file, that is the file's directory. If the call shows no such path, as when a link has led here, `denied` stands for it.
-fn complete(denied: &Path, thread: Thread, call: &SystemCall) -> Option<PathBuf> {
-    let name = denied.file_name()?;
-    let rest = |path: PathBuf| {
-        let after_name = || {
-            let mut parts = path.iter();
-            parts.find(|it| *it == name).map(|_| parts.as_path())
-        };
-        path.strip_prefix(denied).ok().or_else(after_name).map(|it| denied.join(it))
-    };
-    let path = call.arguments.iter().find_map(|&it| rest(string_at(thread, it)?));
-    let path = PathBuf::from_iter(path.as_deref().unwrap_or(denied).components());
-    let directory = path.parent().filter(|_| makes_a_file(call)).map(PathBuf::from);
-    Some(directory.unwrap_or(path))
-}
-
-fn makes_a_file(&SystemCall { number, arguments }: &SystemCall) -> bool {
-    let creates = |index: usize| arguments[index] & libc::O_CREAT as u64 != 0;
-    match number {
-        libc::SYS_openat => creates(2),
-        libc::SYS_mkdirat | libc::SYS_mknodat | libc::SYS_symlinkat => true,
-        libc::SYS_renameat | libc::SYS_renameat2 | libc::SYS_linkat => true,
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_open => creates(1),
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_creat | libc::SYS_mkdir | libc::SYS_mknod => true,
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_rename | libc::SYS_link | libc::SYS_symlink => true,
-        _ => false,
     }
 }

@@ -30,5 +30,6 @@ pub(crate) mod safekeeping;
 pub(crate) mod scratch;
 pub(crate) mod scratch_copy;
 pub(crate) mod sight;
+mod sought;
 pub(crate) mod stdin_file;
 pub(crate) mod writes;

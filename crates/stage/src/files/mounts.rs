@@ -39,13 +39,9 @@ pub(crate) fn attach(tree: &OwnedFd, path: &Path) -> io::Result<()> {
     Ok(move_mount(tree, "", find(path)?, "", flags)?)
 }
 
-pub(crate) fn make_read_only(tree: &OwnedFd) -> io::Result<()> {
-    let change = libc::mount_attr {
-        attr_set: libc::MOUNT_ATTR_RDONLY,
-        attr_clr: 0,
-        propagation: 0,
-        userns_fd: 0,
-    };
+/// Sets one of the `MOUNT_ATTR_` flags for a mount and all that is in it.
+pub(crate) fn restrict(tree: &OwnedFd, flag: u64) -> io::Result<()> {
+    let change = libc::mount_attr { attr_set: flag, attr_clr: 0, propagation: 0, userns_fd: 0 };
     let (tree, flags) = (tree.as_raw_fd(), libc::AT_EMPTY_PATH | libc::AT_RECURSIVE);
     let size = size_of_val(&change);
     // SAFETY: the kernel reads the empty path and the structure, which outlive the call.

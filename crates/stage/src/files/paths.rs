@@ -37,6 +37,13 @@ impl Paths {
         [&self.shared, &self.same, &self.scratch].into_iter().flatten().map(PathBuf::as_path)
     }
 
+    /// The nearest declared path at or above this one, unless that is scratch or nothing is ever masked.
+    pub(crate) fn common_top(&self, path: &Path) -> Option<&Path> {
+        let top = self.declared().filter(|it| path.starts_with(it)).max()?;
+        let is_scratch = self.scratch.iter().any(|it| it == top || it.parent().is_none());
+        (!is_scratch).then_some(top)
+    }
+
     pub(crate) fn is_scratch(&self, path: &Path) -> bool {
         self.scratch.iter().any(|top| path.starts_with(top))
     }

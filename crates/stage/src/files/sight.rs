@@ -5,10 +5,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use crate::files::mask::Mask;
+use crate::protocol::description::conventional_end;
 use crate::{Paths, Plan, Tmpdir, View};
 
 /// A program finds its machine's kernel and devices there, and no user's files.
 const MACHINES: [&str; 3] = ["/proc", "/sys", "/dev"];
+/// These tell a machine's name and those of its neighbours. Every container has mounts of its own there, as a stage does.
+const NETWORK_FILES: [&str; 3] = ["/etc/hosts", "/etc/hostname", "/etc/resolv.conf"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Access {
@@ -23,6 +26,8 @@ pub(crate) struct Sight {
     paths: Paths,
     callers: View,
     nodes: View,
+    /// See `Plan::stream_paths`. A caller in a stage has a mount at each of its own.
+    streams: Vec<PathBuf>,
 }
 
 /// Fails, with the reason, if the stage should not come to this node.
@@ -77,7 +82,8 @@ impl Sight {
     /// `None` for a worker, which has no caller and uses the files of whichever machine it runs on.
     pub fn new(plan: &Plan, paths: &Paths) -> io::Result<Option<Self>> {
         let Some(callers) = plan.callers_view.clone() else { return Ok(None) };
-        Ok(Some(Self { paths: paths.clone(), callers, nodes: View::of_this_process()? }))
+        let streams = plan.stream_paths().map(PathBuf::from).collect();
+        Ok(Some(Self { paths: paths.clone(), callers, nodes: View::of_this_process()?, streams }))
     }
 
     /// Whether this node has the very file that the caller has, in the same kernel.
@@ -104,9 +110,25 @@ impl Sight {
         self.borders().any(|it| self.is_foreign_scratch(it))
     }
 
+    /// Whether the path is declared, but lies in a mount that only one side has.
+    pub fn is_displaced(&self, path: &Path) -> bool {
+        let Some(top) = self.paths.common_top(path) else { return false };
+        let is_machines = MACHINES.iter().chain(&NETWORK_FILES).any(|it| path.starts_with(it));
+        // With an equal copy, or with all that it has, the operator has declared the node's own mounts too.
+        let is_in_share = self.paths.is_shared(top) && top.parent().is_some();
+        let differs = self.callers.has_mount_unlike(&self.nodes, top, path)
+            || is_in_share && self.nodes.has_mount_unlike(&self.callers, top, path);
+        differs
+            && !is_machines
+            && !self.is_callers(path)
+            && !self.streams.iter().any(|it| it == path)
+    }
+
     pub fn access(&self, path: &Path) -> Access {
         let is_machines = MACHINES.iter().any(|it| path.starts_with(it));
-        if is_machines
+        if self.is_displaced(path) {
+            Access::Masked
+        } else if is_machines
             || self.paths.is_scratch(path)
             || self.paths.is_shared(path)
             || self.is_callers(path)
@@ -128,9 +150,14 @@ impl Sight {
         regions.collect()
     }
 
+    /// Whether this link of the node's is one that every system has, and leads into sight.
+    pub fn is_systems(&self, link: &Path, target: &Path) -> bool {
+        conventional_end(link, target).is_some_and(|it| self.access(&it) != Access::Masked)
+    }
+
     fn borders(&self) -> impl Iterator<Item = &Path> {
         let fixed = MACHINES.iter().chain(&["/"]).map(Path::new);
-        fixed.chain(self.paths.declared()).chain(self.nodes.borders(&self.callers))
+        fixed.chain(self.paths.declared()).chain(self.nodes.points()).chain(self.callers.points())
     }
 
     /// A stage whose placement is refused starts on its caller's node, which may lack the caller's files too.
@@ -158,6 +185,7 @@ impl Sight {
         // A program that works in the root reaches by relative paths just what it does by absolute ones.
         let directory = Some(Path::new(&plan.directory)).filter(|it| it.parent().is_some());
         let mut needed = directory.into_iter().chain(plan.anchor(&self.paths));
-        needed.find(|it| !self.paths.is_everywhere(it) && !self.is_callers(it))
+        let lacked = needed.find(|it| !self.paths.is_everywhere(it) && !self.is_callers(it));
+        lacked.or_else(|| plan.own_files().find(|it| self.is_displaced(it)))
     }
 }

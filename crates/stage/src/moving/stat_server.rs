@@ -75,7 +75,7 @@ pub(super) fn serve(device: &OwnedFd, bare: &Path, user: &User) -> io::Result<()
 
 impl Server<'_> {
     fn answer(&mut self, request: Request) -> Result<Vec<u8>, Errno> {
-        let Request { opcode, node, thread, mut body } = request;
+        let Request { opcode, node, thread, mut body, .. } = request;
         Ok(match opcode {
             INIT => structure(64, &[(0, 7), (4, 31)]),
             LOOKUP if thread == crate::supervisor::cell::WARDEN => {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::path::Path;
 
+use driftline_codec::Since;
 use serde::{Deserialize, Serialize};
 
 /// The node holds a report outside any quota.
@@ -58,6 +59,18 @@ pub enum Change {
 pub struct Denials {
     paths: BTreeSet<OsString>,
     bytes: usize,
+    /// Those among them for which it was not told that there is no such file.
+    #[serde(with = "Since::<51>")]
+    refused: BTreeSet<OsString>,
+}
+
+/// What a mask has answered.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Miss {
+    /// `ENOENT`, since the caller had no such name when the line began.
+    Absent,
+    /// `EACCES`.
+    Refused,
 }
 
 impl Denials {
@@ -65,12 +78,27 @@ impl Denials {
         self.paths.iter().map(Path::new)
     }
 
+    pub fn refused(&self) -> impl Iterator<Item = &Path> {
+        self.refused.iter().map(Path::new)
+    }
+
+    pub fn merge(&mut self, later: &Self) {
+        for path in &later.paths {
+            let miss = if later.refused.contains(path) { Miss::Refused } else { Miss::Absent };
+            self.add(miss, path.clone());
+        }
+    }
+
     /// Returns what is new. Once there are too many, the root stands for the rest, as every caller has that.
-    pub(crate) fn add(&mut self, path: OsString) -> Option<OsString> {
-        let path = if self.bytes > PATH_BYTES_MAX { "/".into() } else { path };
-        let new = self.paths.insert(path.clone()).then_some(path)?;
-        self.bytes = self.bytes.saturating_add(new.len() + size_of_val(&new));
-        Some(new)
+    pub(crate) fn add(&mut self, miss: Miss, path: OsString) -> Option<(Miss, OsString)> {
+        let is_full = self.bytes > PATH_BYTES_MAX && !self.paths.contains(&path);
+        let (miss, path) = if is_full { (Miss::Refused, "/".into()) } else { (miss, path) };
+        let is_new = self.paths.insert(path.clone());
+        if is_new {
+            self.bytes = self.bytes.saturating_add(path.len() + size_of_val(&path));
+        }
+        (miss == Miss::Refused && self.refused.insert(path.clone()) || is_new)
+            .then_some((miss, path))
     }
 }
 
@@ -78,7 +106,7 @@ impl Activity {
     /// Adds what came later. The oldest paths are dropped if there are too many.
     pub fn merge(&mut self, later: Self) {
         self.written.extend(later.written);
-        later.denials.paths.into_iter().for_each(|it| _ = self.denials.add(it));
+        self.denials.merge(&later.denials);
         self.unmet_fifo = self.unmet_fifo.take().or(later.unmet_fifo);
         self.is_partial |= later.is_partial | keep_latest(&mut self.written);
         self.used_outputs.extend(later.used_outputs);

@@ -3,6 +3,7 @@
 pub(crate) mod activity;
 pub(crate) mod attributes;
 pub mod copying;
+pub(crate) mod description;
 pub mod group_signals;
 pub(crate) mod leash;
 pub mod numbered;

@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::Metadata;
+use std::io;
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftline_codec::{New, Since, Version};
 use driftline_core::{Direction, NodeId};
 use driftline_node::allocation::Allocation;
 use driftline_node::control::JobId;
@@ -17,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::copying::{Copied, Fate, Label, OutputCall};
 use super::group_signals::{GroupSignal, Relay};
 use crate::supervisor::preload;
-use crate::{Activity, Attributes, Observe, Paths, Tmpdir, Usage, View};
+use crate::{Activity, Attributes, DiskDescription, Observe, Paths, Tmpdir, Usage, View};
 
 /// What to run. The stage is given, in this order: a socket of messages for [`Order`]s and
 /// [`Report`]s, its standard error, its input and, unless that is a listener, its output and a
@@ -27,6 +31,9 @@ use crate::{Activity, Attributes, Observe, Paths, Tmpdir, Usage, View};
 pub struct Plan {
     pub program: OsString,
     pub arguments: Vec<OsString>,
+    /// Both of those, in their place. See [`Plan::pack_command`]. Without it there is then no program to start.
+    #[serde(with = "Since::<51>")]
+    pub packed_command: Bytes,
     pub environment: Vec<(OsString, OsString)>,
     pub directory: OsString,
     pub attributes: Attributes,
@@ -39,9 +46,11 @@ pub struct Plan {
     pub named_fifos: Vec<OsString>,
     /// See [`Sight`](crate::files::sight::Sight).
     pub callers_view: Option<View>,
-    /// What a mask shows as the caller has it: `$PWD` and `$OLDPWD`, which every shell looks at as it starts, and the
-    /// directories that lead to those and to the declared paths.
+    /// What a mask shows as the caller has it. See [`Describer`](crate::Describer).
     pub callers_directories: Vec<(OsString, Directory)>,
+    /// The names and links in those. Without it, every name is denied.
+    #[serde(with = "Since::<51>")]
+    pub callers_description: DiskDescription,
     /// A worker starts only where the operator has declared its directory. Services of older formats never asked that.
     pub needs_declared_directory: bool,
     pub observe: Observe,
@@ -186,6 +195,10 @@ pub struct Directory {
 }
 
 impl Directory {
+    pub(crate) fn grants(&self, wanted: i32) -> bool {
+        wanted.cast_unsigned() & !self.access == 0
+    }
+
     pub fn at(path: &Path) -> Option<Self> {
         let attributes = FileAttributes::from(stat(path).ok()?);
         let each = [Access::READ_OK, Access::WRITE_OK, Access::EXEC_OK].into_iter();
@@ -247,6 +260,35 @@ impl Plan {
     pub const UNIX_PATHS_MAX: usize = 16;
     /// No descriptor has so high a number.
     pub(crate) const FIRST_FIFO: i32 = i32::MAX - 63;
+
+    /// A node keeps a plan as it is, and counts each word for more than its bytes. So a command of thousands, as from
+    /// `xargs`, fits only in one piece.
+    pub fn pack_command(&mut self) {
+        const LOOSE_WORDS_MAX: usize = 256;
+        if self.arguments.len() > LOOSE_WORDS_MAX
+            && New::<51>::if_known_to(Version::spoken()).is_some()
+        {
+            let words = [std::mem::take(&mut self.program)]
+                .into_iter()
+                .chain(std::mem::take(&mut self.arguments));
+            let words = Vec::from_iter(words.map(|it| Bytes::from(it.into_vec())));
+            self.packed_command = rmp_serde::to_vec(&words).expect("bytes can be encoded").into();
+        }
+    }
+
+    pub(crate) fn command(&self) -> io::Result<Command> {
+        let words: Vec<_> = match &self.packed_command[..] {
+            [] => [&self.program].into_iter().chain(&self.arguments).cloned().collect(),
+            packed => {
+                let words: Vec<Bytes> = rmp_serde::from_slice(packed).map_err(io::Error::other)?;
+                words.into_iter().map(|it| OsString::from_vec(it.into())).collect()
+            }
+        };
+        let (program, arguments) = words.split_first().ok_or(io::ErrorKind::InvalidInput)?;
+        let mut command = Command::new(program);
+        command.args(arguments);
+        Ok(command)
+    }
 
     /// As a service keeps it on disk: with the names of its fields, so that a later release can read it.
     pub fn to_stored(&self) -> Bytes {
@@ -332,6 +374,20 @@ impl Plan {
     /// Whether it has this directory of its caller's wherever it may run.
     fn reaches(&self, directory: &Path, paths: &Paths) -> bool {
         paths.is_shared(directory) || self.anchor(paths).is_some()
+    }
+
+    /// The paths at which it may open the very files that its caller has.
+    pub(crate) fn own_files(&self) -> impl Iterator<Item = &Path> {
+        let tmpdir = match &self.tmpdir {
+            Tmpdir::Own | Tmpdir::AllOwn => None,
+            Tmpdir::Callers(it)
+            | Tmpdir::CallersIfShared(it)
+            | Tmpdir::CallersIfHere(it)
+            | Tmpdir::NewIfHere(it)
+            | Tmpdir::CallersOrNone(it) => Some(it),
+        };
+        let files = self.callers_files.iter().chain(self.stdin_file.iter().map(|it| &it.path));
+        files.chain(tmpdir).chain([&self.directory]).map(Path::new)
     }
 
     /// Checks a plan that has come from a client, and adds the preloaded library.

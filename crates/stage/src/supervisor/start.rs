@@ -5,7 +5,6 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::Command;
 
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
@@ -74,7 +73,7 @@ impl Warden {
         // Each of those numbers is kept in use, or the start might take it for a pipe of its own.
         let reserve = |(number, stream): &(i32, OwnedFd)| fcntl_dupfd_cloexec(stream, *number);
         let _reserved = inherited.iter().map(reserve).collect::<Result<Vec<_>, _>>()?;
-        let mut command = Command::new(&plan.program);
+        let mut command = plan.command()?;
         // This writes a file, which under the filter would wait for the warden while that waits for the start.
         let enrol = || {
             driftline_node::memory::rank_as_program();
@@ -83,7 +82,7 @@ impl Warden {
         // SAFETY: the warden has one thread, so its child may do anything.
         unsafe { command.pre_exec(enrol) };
         let promise = self.intercept(&mut command)?;
-        command.args(&plan.arguments).env_clear().envs(self.environment(plan));
+        command.env_clear().envs(self.environment(plan));
         command.process_group(group.as_raw_pid());
         command.stdin(input).stdout(output).stderr(errors);
         let (user, directory) = (self.user.clone(), plan.directory.clone());

@@ -2,15 +2,19 @@
 //!
 //! This only spares a line a failure. A node masks its own machine's files whatever the line says.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
+use std::io::ErrorKind;
+use std::ops::RangeInclusive;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
-use anyhow::{Error, anyhow};
-use driftline_stage::{Activity, Denials, Directory, PRELOAD_NAME, Plan};
+use anyhow::{Context, Error, anyhow};
+use driftline_stage::{
+    Activity, Denials, Describer, Directory, DiskDescription, Exit, PRELOAD_NAME, Plan, View, Way,
+};
 
 use super::scripts;
 use super::words::{self, has};
@@ -18,31 +22,86 @@ use super::words::{self, has};
 /// Below a home, the directories in which a program has an entry of its own name.
 const SETTINGS_PLACES: [&str; 3] = [".config", ".cache", ".local/lib"];
 
-/// Says whether the stage makes a FIFO for others to open. One in a temporary directory is the stage's own affair.
-pub fn arrange<'a>(
-    plan: &mut Plan,
-    line: &[u8],
-    scripts: &[Vec<u8>],
-    fifos: impl Iterator<Item = &'a String>,
-) -> bool {
-    let mut streams = Vec::from_iter(fifos.map(PathBuf::from));
-    streams.extend(plan.stream_paths().map(PathBuf::from));
-    let named = in_line(line, scripts, plan.directory.as_ref(), &streams);
-    let is_fifo = |it: &&PathBuf| it.metadata().is_ok_and(|it| it.file_type().is_fifo());
-    plan.named_fifos = named.iter().filter(is_fifo).map(Into::into).collect();
-    plan.named_files = named.into_iter().map(Into::into).collect();
-    let mut texts =
-        scripts.iter().map(Vec::as_slice).filter(|it| scripts::is_short(it)).chain([line]);
-    texts.any(|it| has(it, "mkfifo") && !has(it, "TMPDIR") && !has(it, "mktemp"))
+/// The statuses by which a shell reports a signal.
+const SIGNALLED: RangeInclusive<u8> = 129..=192;
+/// A plan has no more of the paths below one mount or declared path. Those fare alike, but for a mount of a node's own.
+const ALIKE_MAX: usize = 64;
+
+/// What every stage of a line is told of its caller's files.
+pub struct CallersFiles {
+    view: View,
+    declared: Vec<PathBuf>,
+    directories: Vec<(OsString, Directory)>,
+    description: DiskDescription,
+    /// The links on the ways to `$PWD` and `$OLDPWD` that the description lacks.
+    shells_links: Vec<OsString>,
 }
 
-/// See [`Plan::callers_directories`].
-pub fn describe_directories(declared: &[OsString]) -> Vec<(OsString, Directory)> {
-    let shells = Vec::from_iter(["PWD", "OLDPWD"].into_iter().filter_map(env::var_os));
-    let ways = declared.iter().flat_map(|it| Path::new(it).ancestors().skip(1));
-    let all =
-        BTreeSet::from_iter(shells.iter().flat_map(|it| Path::new(it).ancestors()).chain(ways));
-    all.into_iter().filter_map(|it| Some((it.into(), Directory::at(it)?))).collect()
+impl CallersFiles {
+    pub fn describe(declared: Vec<OsString>) -> Result<Self, Error> {
+        let view = View::of_this_process().context("cannot read this command's mounts")?;
+        let declared = Vec::from_iter(declared.into_iter().map(PathBuf::from));
+        let absolute = |name| env::var_os(name).map(PathBuf::from).filter(|it| it.is_absolute());
+        let shells = Vec::from_iter(["PWD", "OLDPWD"].into_iter().filter_map(absolute));
+        let mut describer = Describer::new(&declared, &view);
+        shells.iter().for_each(|it| describer.add_shells(it));
+        // Programs try many names there, and tell one that is absent from one that is denied.
+        let settings =
+            absolute("HOME").into_iter().flat_map(|it| SETTINGS_PLACES.map(|place| it.join(place)));
+        let searched = settings.chain(list("PATH")).filter(|it| it.is_absolute());
+        searched.for_each(|it| describer.add(&it));
+        let (directories, description) = describer.finish();
+        let description = description.as_spoken();
+        let ways = Vec::from_iter(shells.iter().map(|it| Way::to(it)));
+        let shells_links =
+            ways.iter().flat_map(|it| it.undescribed(&description)).map(Into::into).collect();
+        Ok(Self { view, declared, directories, description, shells_links })
+    }
+
+    /// Says whether the stage makes a FIFO for others to open. One in a temporary directory is the stage's own affair.
+    pub fn arrange<'a>(
+        &self,
+        plan: &mut Plan,
+        line: &[u8],
+        scripts: &[Vec<u8>],
+        fifos: impl Iterator<Item = &'a String>,
+    ) -> bool {
+        plan.callers_view = Some(self.view.clone());
+        plan.callers_directories.clone_from(&self.directories);
+        plan.callers_description.clone_from(&self.description);
+        plan.callers_files.extend(self.shells_links.iter().cloned());
+        let mut streams = Vec::from_iter(fifos.map(PathBuf::from));
+        streams.extend(plan.stream_paths().map(PathBuf::from));
+        let mut named = BTreeSet::new();
+        for way in in_line(line, scripts, plan.directory.as_ref(), &streams) {
+            named.extend(way.undescribed(&self.description).map(PathBuf::from));
+            named.extend(Some(way.end).filter(|it| it.parent().is_some()));
+        }
+        let is_fifo =
+            |it: &&PathBuf| it.symlink_metadata().is_ok_and(|it| it.file_type().is_fifo());
+        plan.named_fifos = self.sample(named.iter().filter(is_fifo));
+        plan.named_files = self.sample(named.iter());
+        let mut texts =
+            scripts.iter().map(Vec::as_slice).filter(|it| scripts::is_short(it)).chain([line]);
+        texts.any(|it| has(it, "mkfifo") && !has(it, "TMPDIR") && !has(it, "mktemp"))
+    }
+
+    /// See [`ALIKE_MAX`].
+    fn sample<'a>(&self, paths: impl Iterator<Item = &'a PathBuf>) -> Vec<OsString> {
+        let is_top =
+            |it: &&Path| self.view.has_mount_at(it) || self.declared.iter().any(|top| top == it);
+        let mut counts = BTreeMap::<_, usize>::new();
+        let has_room = |path: &&'a PathBuf| {
+            let count = counts.entry(path.ancestors().find(is_top)).or_default();
+            *count += 1;
+            *count <= ALIKE_MAX
+        };
+        paths.filter(has_room).map(Into::into).collect()
+    }
+}
+
+fn list(variable: &str) -> Vec<PathBuf> {
+    env::split_paths(&env::var_os(variable).unwrap_or_default()).collect()
 }
 
 /// For a stage whose line makes a FIFO, which may be in any directory that it works in or names.
@@ -60,9 +119,12 @@ pub fn expand_tilde(word: PathBuf) -> PathBuf {
 
 /// Without symbolic links. A path that does not exist stands for the nearest directory above it that does.
 pub fn resolve(path: &Path) -> Option<PathBuf> {
+    way_to(path).map(|it| it.end)
+}
+
+fn way_to(path: &Path) -> Option<Way> {
     // Those lead to this command's own descriptors.
-    let path = Some(path).filter(|it| !it.starts_with("/dev") && !it.starts_with("/proc"))?;
-    path.ancestors().find(|it| it.exists())?.canonicalize().ok()
+    (!path.starts_with("/dev") && !path.starts_with("/proc")).then(|| Way::to(path))
 }
 
 /// What programs keep in this home, each with the name of the program that its own name suggests, as `git` for
@@ -80,18 +142,12 @@ fn settings_in(home: &Path) -> impl Iterator<Item = (String, PathBuf)> {
     list(home.into(), ".").chain(below)
 }
 
-/// Each is resolved. `streams` are paths that mean the same on any node.
-fn in_line(
-    line: &[u8],
-    scripts: &[Vec<u8>],
-    directory: &Path,
-    streams: &[PathBuf],
-) -> BTreeSet<PathBuf> {
+/// `streams` are paths that mean the same on any node.
+fn in_line(line: &[u8], scripts: &[Vec<u8>], directory: &Path, streams: &[PathBuf]) -> Vec<Way> {
     // Inside a stage the home may be masked, and to list it would fail that stage.
     let is_in_stage = env::var("LD_PRELOAD").is_ok_and(|it| it.contains(PRELOAD_NAME));
     let home = env::var_os("HOME").map(PathBuf::from).filter(|_| !is_in_stage);
     let words = Vec::from_iter(words::paths_in(line).into_iter().map(expand_tilde));
-    let list = |name| Vec::from_iter(env::split_paths(&env::var_os(name).unwrap_or_default()));
     let search = list("PATH");
     let commands = words.iter().filter(|it| !it.as_os_str().as_bytes().contains(&b'/'));
     let find = |name: &Path| search.iter().map(|top| top.join(name)).find(|it| it.is_file());
@@ -113,8 +169,7 @@ fn in_line(
         .chain(settings.map(|it| it.1))
         .chain(libraries)
         .map(|it| directory.join(it));
-    let found = all.filter(|it| !streams.contains(it)).filter_map(|it| resolve(&it));
-    found.filter(|it| it.parent().is_some()).collect()
+    all.filter(|it| !streams.contains(it)).filter_map(|it| way_to(&it)).collect()
 }
 
 /// Fails if the stage has been killed for a FIFO.
@@ -137,6 +192,23 @@ pub fn check_unmissed(who: &str, denials: &Denials) -> Result<(), Error> {
             "{who} could not use {}, which only its caller's machine has; name that path in the \
              line, which then stays on that machine, or have it added to the nodes' --shared-paths \
              or --same-paths",
+            path.display()
+        ))
+    })
+}
+
+/// The same for a stage that has exited, since a file may have appeared meanwhile. It also fails if the stage has, after
+/// it was denied a path that is only absent. Programs pass over the one error and die of the other.
+pub fn check_exit(who: &str, denials: &Denials, exit: Option<&Exit>) -> Result<(), Error> {
+    check_unmissed(who, denials)?;
+    let has_failed = exit.is_some_and(|it| it.status != 0 && !SIGNALLED.contains(&it.status));
+    let is_absent = |it: &&Path| {
+        fs::symlink_metadata(it).is_err_and(|it| it.kind() != ErrorKind::PermissionDenied)
+    };
+    denials.refused().filter(|_| has_failed).find(is_absent).map_or(Ok(()), |path| {
+        Err(anyhow!(
+            "{who} has failed, perhaps since it was denied {}, where its caller would have found no \
+             file; name that path in the line, which then stays on its caller's machine",
             path.display()
         ))
     })

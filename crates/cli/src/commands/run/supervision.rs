@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Error, Result};
-use driftline_stage::{Activity, Exit, OutputFile, remote_caches};
+use driftline_stage::{Activity, Denials, Exit, OutputFile, remote_caches};
 use signal_hook::consts::{SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTSTP};
 
 use super::foreground::{Foreground, OUR_FAILURE, Status, die_of};
@@ -53,6 +53,7 @@ struct Progress {
     held_signals: Vec<i32>,
     invalidated: Invalidated,
     used_outputs: BTreeSet<i32>,
+    denials: BTreeMap<usize, Denials>,
     /// The user has been told that the result is not a shell's.
     has_diverged: bool,
     /// For each inspection that is yet to be answered, the outputs that end then.
@@ -119,8 +120,12 @@ impl Supervision<'_> {
                 self.pipes.on_call(self.crew, member, number, call)
             }
             News::Tokens(tokens) => self.pipes.on_tokens(&tokens),
-            News::Outlived(index, exit) => drop(progress.exits.insert(index, Some(exit))),
+            News::Outlived(index, exit) => {
+                self.check_denials(index, Some(&exit), progress);
+                progress.exits.insert(index, Some(exit));
+            }
             News::Ended(index, exit) => {
+                self.check_denials(index, exit.as_ref(), progress);
                 let checked = exit.iter().try_for_each(|it| self.pipes.check_all_read(index, it));
                 checked.unwrap_or_else(|error| progress.diverge(&error));
                 progress.exits.insert(index, exit);
@@ -225,6 +230,7 @@ impl Supervision<'_> {
         }
         let checked = named_files::check_unmissed(&who, &activity.denials);
         checked.unwrap_or_else(|error| progress.diverge(&error));
+        progress.denials.entry(member).or_default().merge(&activity.denials);
         progress.used_outputs.extend(&activity.used_outputs);
         self.fragments.iter_mut().for_each(|fragments| fragments.note(activity));
         let answered = progress.ending_outputs.len().min(activity.inspections as usize);
@@ -236,6 +242,12 @@ impl Supervision<'_> {
             }
             progress.held_signals.drain(..).chain([SIGCONT]).for_each(|it| self.crew.signal(it));
         }
+    }
+
+    fn check_denials(&self, member: usize, exit: Option<&Exit>, progress: &mut Progress) {
+        let Some(denials) = progress.denials.get(&member) else { return };
+        let checked = named_files::check_exit(&self.crew.describe(member), denials, exit);
+        checked.unwrap_or_else(|error| progress.diverge(&error));
     }
 
     fn invalidate_fragments(&mut self) -> Invalidated {
