@@ -46,6 +46,7 @@ marks! {
     ParcelDropped,
     CycleCollected,
     InboxTicked,
+    WaitStirred,
     MirrorSeeded,
     MirrorReplaced,
     StandbySeeded,

@@ -8,7 +8,7 @@ use crate::id::{ListenerId, ReferenceId};
 use crate::stream::Listener;
 use crate::time::Time;
 use crate::vec_map::VecMap;
-use crate::waiters::Waiters;
+use crate::waiters::{CALLS_WITHOUT_INDEX_MAX, Waiters};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Process {
@@ -183,15 +183,39 @@ impl Process {
         Held::references(self.descriptors.values().filter_map(Description::listener).count() as u64)
     }
 
+    /// Builds or drops the index, as the number of calls requires. It is built from the descriptors, so this
+    /// is due before one of them loses a reference whose waits are then to be found.
+    pub fn index_waits(&mut self) {
+        if self.calls.len() <= CALLS_WITHOUT_INDEX_MAX {
+            self.waiters = None;
+        } else if self.waiters.is_none() {
+            let entries = self.calls.iter().flat_map(|(call, _)| self.awaited_by(call));
+            self.waiters = Some(Box::new(entries.collect()));
+        }
+    }
+
+    /// Due when a call has begun, or has come to wait for another descriptor.
+    pub fn note_wait(&mut self, call: CallId) {
+        let mut waiters = self.waiters.take().filter(|it| !it.is_outdated(self.calls.len()));
+        waiters.iter_mut().for_each(|it| it.add(self.awaited_by(call)));
+        self.waiters = waiters;
+    }
+
     /// The entries of a call for `Waiters`.
-    pub fn awaited_by(&self, call: CallId) -> impl Iterator<Item = (Option<ReferenceId>, CallId)> {
-        let (interests, awaits_any) = match self.calls.get(call).map(|pending| &pending.task) {
-            Some(Task::Wait(interests)) => (&interests[..], false),
-            task => (&[][..], task.is_some_and(Task::waits)),
+    fn awaited_by(&self, call: CallId) -> impl Iterator<Item = (ReferenceId, CallId)> {
+        let (interests, to_give) = match self.calls.get(call).map(|pending| &pending.task) {
+            Some(Task::Wait(interests)) => (&interests[..], None),
+            Some(&Task::Duplicating(descriptor)) => (&[][..], Some(descriptor)),
+            Some(Task::Opening(opening))
+                if let Stage::Joining(descriptor) | Stage::Granted(descriptor) = opening.stage =>
+            {
+                (&[][..], Some(descriptor))
+            }
+            _ => (&[][..], None),
         };
-        let descriptions = interests.iter().filter_map(|it| self.descriptors.get(it.0));
-        let references = descriptions.flat_map(Description::halves).map(Some);
-        references.chain(awaits_any.then_some(None)).map(move |reference| (reference, call))
+        let descriptors = interests.iter().map(|it| it.0).chain(to_give);
+        let descriptions = descriptors.filter_map(|it| self.descriptors.get(it));
+        descriptions.flat_map(Description::halves).map(move |reference| (reference, call))
     }
 
     pub fn is_frozen(&self) -> bool {

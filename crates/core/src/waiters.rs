@@ -14,21 +14,20 @@ pub(crate) const CALLS_WITHOUT_INDEX_MAX: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Waiters {
-    /// A call with no reference may wait for any.
-    entries: BTreeSet<(Option<ReferenceId>, CallId)>,
+    entries: BTreeSet<(ReferenceId, CallId)>,
     /// How many entries it was built with.
     built_with: usize,
 }
 
-impl FromIterator<(Option<ReferenceId>, CallId)> for Waiters {
-    fn from_iter<I: IntoIterator<Item = (Option<ReferenceId>, CallId)>>(entries: I) -> Self {
+impl FromIterator<(ReferenceId, CallId)> for Waiters {
+    fn from_iter<I: IntoIterator<Item = (ReferenceId, CallId)>>(entries: I) -> Self {
         let entries = BTreeSet::from_iter(entries);
         Self { built_with: entries.len(), entries }
     }
 }
 
 impl Waiters {
-    pub fn add(&mut self, entries: impl Iterator<Item = (Option<ReferenceId>, CallId)>) {
+    pub fn add(&mut self, entries: impl Iterator<Item = (ReferenceId, CallId)>) {
         self.entries.extend(entries);
     }
 
@@ -44,7 +43,7 @@ impl Waiters {
         is_waiting: impl Fn(CallId) -> bool,
     ) -> BTreeSet<CallId> {
         let mut found = BTreeSet::new();
-        for key in references.iter().copied().map(Some).chain([None]) {
+        for &key in references {
             let range = (key, CallId(0))..=(key, CallId(u64::MAX));
             self.entries.extract_if(range.clone(), |&(_, call)| !is_waiting(call)).for_each(drop);
             found.extend(self.entries.range(range).map(|&(_, call)| call));

@@ -14,12 +14,12 @@ use crate::endpoints::Endpoints;
 use crate::id::{InboxId, ListenerId, ProcessId, ReferenceId};
 use crate::ledger::Ledger;
 use crate::limits::{CALLS_MAX, PARCEL_BYTES, PARCELS_MAX, PARKED_MAX, WRITE_BYTES_MAX};
+use crate::marks::Mark;
 use crate::process_record::{Description, Exit, Hold, Parked, Pending, Process, Task, can_expire};
 use crate::reference::Reference;
 use crate::stream::{Grant, Item, Lent, Parcel, Want};
 use crate::time::Time;
 use crate::timing::READINESS_PATIENCE;
-use crate::waiters::CALLS_WITHOUT_INDEX_MAX;
 
 /// One process, with all that its calls can touch.
 pub(super) struct Calls<'a> {
@@ -64,10 +64,7 @@ impl Calls<'_> {
                 }
                 let deadline = timeout.map(|timeout| (made + timeout, timeout.is_zero()));
                 self.process.calls.insert(id, Pending { task, deadline, expiry: None });
-                let calls = self.process.calls.len();
-                let mut waiters = self.process.waiters.take().filter(|it| !it.is_outdated(calls));
-                waiters.iter_mut().for_each(|it| it.add(self.process.awaited_by(id)));
-                self.process.waiters = waiters;
+                self.process.note_wait(id);
                 self.pursue(id);
                 self.arm(id);
             }
@@ -148,7 +145,12 @@ impl Calls<'_> {
     }
 
     pub fn on_stirred(&mut self) {
-        for call in self.calls_where(Task::waits) {
+        self.stir(self.calls_where(Task::waits));
+    }
+
+    fn stir(&mut self, calls: impl IntoIterator<Item = CallId>) {
+        for call in calls {
+            self.cx.mark(Mark::WaitStirred);
             self.pursue(call);
         }
     }
@@ -156,17 +158,14 @@ impl Calls<'_> {
     /// The same, if only these references have changed.
     pub fn on_changed(&mut self, references: &[ReferenceId]) {
         let process = &mut *self.process;
-        let waiters = process.waiters.take();
-        if references.is_empty() || process.calls.len() <= CALLS_WITHOUT_INDEX_MAX {
+        process.index_waits();
+        let Some(mut waiters) = process.waiters.take_if(|_| !references.is_empty()) else {
             return self.on_stirred();
-        }
-        let mut waiters = waiters.unwrap_or_else(|| {
-            Box::new(process.calls.iter().flat_map(|(call, _)| process.awaited_by(call)).collect())
-        });
+        };
         let is_waiting = |call| process.calls.get(call).is_some_and(|it| it.task.waits());
         let calls = waiters.of(references, is_waiting);
         process.waiters = Some(waiters);
-        calls.into_iter().for_each(|call| self.pursue(call));
+        self.stir(calls);
     }
 
     pub fn expire(&mut self, call: CallId, error: CallError) {
@@ -332,10 +331,7 @@ impl Calls<'_> {
 
     /// Whether a duplicate has yet to be seated by a stream that waits for a verdict.
     fn awaits_verdict(&self, duplicate: Descriptor) -> bool {
-        let is_stalled = |stream| {
-            let mut tethers = self.endpoints.references.owned_by(self.id).map(|it| &it.tether);
-            tethers.any(|tether| tether.is_stalled() && tether.stream() == stream)
-        };
+        let is_stalled = |stream| self.endpoints.references.is_stalled_for(self.id, stream);
         let halves = self.process.descriptors.get(duplicate).map(|it| self.endpoints.halves(it));
         halves.into_iter().flatten().any(|it| it.tether.is_unborn() && is_stalled(it.tether.inbox))
     }
@@ -685,6 +681,7 @@ impl Calls<'_> {
         descriptor: Descriptor,
         direction: Direction,
     ) -> Result<Started, CallError> {
+        self.process.index_waits();
         let half = self
             .process
             .descriptors
@@ -702,6 +699,7 @@ impl Calls<'_> {
         {
             self.expire(accept, CallError::Cancelled);
         }
+        self.process.index_waits();
         let closed: Vec<_> = descriptors
             .iter()
             .filter_map(|&closed| self.process.descriptors.remove(closed))

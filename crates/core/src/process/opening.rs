@@ -494,6 +494,7 @@ fn retry(calls: &mut Calls, call: CallId, patience: Duration, error: CallError) 
 fn advance(calls: &mut Calls, call: CallId, stage: Stage) {
     if let Some(opening) = opening(calls, call) {
         opening.stage = stage;
+        calls.process.note_wait(call);
         calls.pursue_opening(call);
     }
 }
