@@ -108,10 +108,10 @@ impl Holder {
         is_back
     }
 
-    /// A forfeit is told only before the end, and a datagram socket has none. So a borrowed message is set aside.
+    /// A loan that could not go back is set aside. The forfeit itself is told only before the end, if the stream has one.
     pub(super) fn forfeit(&mut self, cx: &mut Context, reader: ReferenceId) {
         self.apply(cx, Command::Forfeit);
-        if self.ledger.has_lent_a_message(reader) {
+        if self.ledger.has_loan(reader) {
             self.apply(cx, Command::WriteOffLoan { reader });
             self.announce_losses(cx);
         }

@@ -27,10 +27,6 @@ impl Ledger {
         self.loan(reader).is_some()
     }
 
-    pub fn has_lent_a_message(&self, reader: ReferenceId) -> bool {
-        self.framing == Framing::Messages && self.has_loan(reader)
-    }
-
     /// No later byte may have been granted, and a message goes back whole or not at all. An empty one counts as one byte.
     pub fn can_take_back(&self, reader: ReferenceId, unused: u32) -> bool {
         let Some(loan) = self.loan(reader) else { return false };

@@ -75,6 +75,17 @@ fn a_stalled_borrower_holds_up_only_the_end() {
 }
 
 #[test]
+fn what_a_stalled_borrower_could_not_give_back_outlives_its_forfeit() {
+    let mut s = Scenario::new(5);
+    let pipe = lent(&mut s);
+    let read = s.start_read(pipe.at_holder, 64);
+    assert_eq!(bytes(s.within(PROMISED, read)), 16);
+    s.call(pipe.elsewhere.process, Request::Forfeit(pipe.elsewhere.descriptor)).unwrap();
+    let recovered = s.call(pipe.at_holder.process, Request::Recover(pipe.at_holder.descriptor));
+    assert!(matches!(recovered, Ok(Reply::SetAside { chunks, .. }) if chunks.concat().len() == 24));
+}
+
+#[test]
 fn a_stalled_borrower_does_not_hide_the_loss_of_a_writer() {
     let mut s = Scenario::new(5);
     let pipe = s.shared_pipe();
