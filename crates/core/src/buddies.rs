@@ -22,6 +22,11 @@ pub(crate) struct Buddies {
     /// The last to leave the roster. They may only be waiting to enter a new arbiter's, or be cut off from it.
     former: Vec<NodeId>,
     shunned: BTreeMap<NodeId, Time>,
+    /// Those that the mesh has lost, and that have answered no ping of full size since. A loss ends all that is
+    /// known against a node, so each would otherwise have writes wait for a third copy there, loss after loss.
+    out_of_reach: BTreeSet<NodeId>,
+    /// When this node last had a backlog. It keeps trying those nodes, and so knows of them, only until that is long ago.
+    had_backlog: Option<Time>,
 }
 
 impl Buddies {
@@ -54,6 +59,27 @@ impl Buddies {
     pub fn shun(&mut self, now: Time, node: NodeId) {
         self.shunned.retain(|_, since| now.since(*since) < 2 * CACHE_LIFE);
         self.shunned.insert(node, now);
+    }
+
+    pub fn on_lost(&mut self, now: Time, node: NodeId) {
+        self.shun(now, node);
+        self.out_of_reach.extend(self.had_backlog.map(|_| node));
+    }
+
+    pub fn on_large_pong(&mut self, node: NodeId) {
+        self.out_of_reach.remove(&node);
+    }
+
+    pub fn is_out_of_reach(&self, node: NodeId) -> bool {
+        self.out_of_reach.contains(&node)
+    }
+
+    /// Due on every sweep. Returns the nodes that are to be pinged in full.
+    pub fn sweep(&mut self, now: Time, has_backlog: bool) -> Vec<NodeId> {
+        let recent = self.had_backlog.filter(|&at| now.since(at) < CACHE_LIFE);
+        self.had_backlog = has_backlog.then_some(now).or(recent);
+        self.out_of_reach.retain(|node| self.had_backlog.is_some() && self.ranked.contains(node));
+        self.out_of_reach.iter().copied().collect()
     }
 
     pub fn is_shunned(&self, now: Time, node: NodeId) -> bool {

@@ -12,8 +12,12 @@ pub const PINNED: &[(u64, &str)] = &[
     (8_338, "was still waiting"),
     // One cut gives way to another, and the loss comes 0.6 s late.
     (1_000_000_177, "was still waiting"),
+    // The same, 0.7 s late: the inbox has moved meanwhile to the node that the second cut strikes.
+    (3_000_000_261, "was still waiting"),
     // Bytes that were kept for a sharer which was cut off are read after later ones. Each is read once.
     (5_700_004_046, "bytes were read out of order"),
+    // An old trail leads a straggler to a former holder that has crashed since, so its move is refused.
+    (21_000_000_165, "was refused with PeerUnreachable"),
     // A socket still reports a dead node as unreachable after ten minutes, while one half waits for a verdict.
     (35_000_000_034, "was told that a node is unreachable"),
 ];

@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::pool::{Pool, Tally};
+use crate::id::NodeId;
 use crate::limits::{Limits, WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use crate::shares::Shares;
 
@@ -68,8 +69,8 @@ pub(crate) struct Budget {
     /// Those of the shared inboxes that are not pinned. Only these can have a reader that outlives the holder's node, and
     /// loses bytes if a new copy is late.
     pub exposed: Pool,
-    /// The bytes of the inboxes that are held here, and are being offered or sent to a new mirror.
-    copying_bytes: u64,
+    /// The bytes of the inboxes that are held here, and are being offered or sent to a new mirror on each node.
+    copying_bytes: BTreeMap<NodeId, u64>,
     pub quota: Quota,
     accounts: BTreeMap<Account, Held>,
     /// The sum of `accounts`.
@@ -141,7 +142,7 @@ impl Budget {
             bytes: 0,
             shared: Pool::new(limits),
             exposed: Pool::new(limits),
-            copying_bytes: 0,
+            copying_bytes: BTreeMap::new(),
             quota,
             accounts: BTreeMap::new(),
             accounted: Held::NOTHING,
@@ -185,8 +186,6 @@ impl Budget {
         let free = self.bytes_max.saturating_sub(self.bytes);
         match self.held(account) {
             None => free,
-            // Passed references reach a node in writes.
-            Some(held) if held.references > self.quota.references => 0,
             Some(held) => free.min((self.bytes_allowed(held) / 2).saturating_sub(held.bytes)),
         }
     }
@@ -198,19 +197,21 @@ impl Budget {
         self.held(account).map_or(spare, |held| spare.min(own(held)))
     }
 
-    /// Whether an inbox that is not exposed may be offered for a new copy now. Its seed must not hold up
+    /// Whether an inbox that is not exposed may be offered to `node` for a new copy now. Its seed must not hold up
     /// those of the exposed ones, so on a node with too much to copy in time it waits until the link is free.
-    pub fn may_copy_unexposed(&self) -> bool {
-        self.exposed.is_empty() || self.exposed.is_copied_at_once(self.copying_bytes)
+    pub fn may_copy_unexposed(&self, node: NodeId) -> bool {
+        self.exposed.is_empty() || self.may_copy_as_a_precaution(node)
     }
 
     /// Whether a copy may be begun that is needed only if an unreachable node turns out to be dead.
-    pub fn may_copy_as_a_precaution(&self) -> bool {
-        self.exposed.is_copied_at_once(self.copying_bytes)
+    /// Each link has its own turns, so a node that is slow or silent puts off no copy to another.
+    pub fn may_copy_as_a_precaution(&self, node: NodeId) -> bool {
+        self.exposed.is_copied_at_once(self.copying_bytes.get(&node).copied().unwrap_or(0))
     }
 
-    pub fn record_copying(&mut self, before: u64, after: u64) {
-        self.copying_bytes = changed(self.copying_bytes, before, after);
+    pub fn record_copying(&mut self, node: NodeId, before: u64, after: u64) {
+        let bytes = changed(self.copying_bytes.remove(&node).unwrap_or(0), before, after);
+        self.copying_bytes.extend((bytes > 0).then_some((node, bytes)));
     }
 
     /// Whether an outbox that is tight may take its one write. The last quarter is for inboxes, and
@@ -242,9 +243,13 @@ impl Budget {
     pub fn may_append(&self, account: Account, bytes: u64, is_awaited: bool) -> bool {
         let is_exempt = is_awaited && bytes <= SMALL_WRITE_BYTES + WRITE_OVERHEAD_BYTES;
         self.held(account).is_none_or(|held| {
-            let fits = held.has_room_to_append(self.bytes_allowed(held), bytes);
-            (fits || is_exempt) && held.references / 2 <= self.quota.references
+            is_exempt || held.has_room_to_append(self.bytes_allowed(held), bytes)
         })
+    }
+
+    /// Whether ends that are passed to this node have taken the account past its quota so many `times`.
+    pub fn has_references_beyond(&self, account: Account, times: u64) -> bool {
+        self.held(account).is_some_and(|held| held.references / times > self.quota.references)
     }
 
     /// Whether a read may fetch so many bytes from another node, whose writers the books here do not hold back.
@@ -293,10 +298,8 @@ impl Budget {
 
     /// Whether there is room for a write that is to end a standstill, and so need leave none.
     pub fn may_relieve(&self, account: Account, bytes: u64) -> bool {
-        self.held(account).is_some_and(|held| {
-            held.own_bytes().saturating_add(bytes) <= self.bytes_allowed(held)
-                && held.references <= self.quota.references
-        })
+        self.held(account)
+            .is_some_and(|held| held.own_bytes().saturating_add(bytes) <= self.bytes_allowed(held))
     }
 
     /// The same for a write that its reader takes whole, unless stopped readers are taking such writes.

@@ -16,6 +16,13 @@ use crate::wire::*;
 
 /// Added to the size of a write that only the reserve may take.
 const BEYOND_ANY_BUDGET: u64 = 1 << 62;
+/// Added to the size of a write that passes ends while its account is past its quota of those. Only a waiting reader
+/// takes it, and none at twice the quota.
+const BEYOND_THE_QUOTA: u64 = 1 << 61;
+
+fn bytes_of(size: u64) -> u64 {
+    size % BEYOND_THE_QUOTA
+}
 
 impl Holder {
     pub(super) fn on_write(
@@ -38,15 +45,21 @@ impl Holder {
             return; // It follows one that was declined.
         }
         let is_close = matches!(item, Item::Close);
-        let called = self.declined.has_come(writer);
+        let is_late = self.late.extract_if(.., |it| it.0 == writer).count() > 0;
+        let called = self.declined.has_come(writer) || is_late;
         let tight = matches!(pressure, Pressure::Tight | Pressure::Standstill);
-        let size = item.size_to_admit() + shed_bytes + if tight { BEYOND_ANY_BUDGET } else { 0 };
+        let is_surplus =
+            !item.parcels().is_empty() && cx.budget.has_references_beyond(self.ledger.account, 1);
+        let size = item.size_to_admit()
+            + shed_bytes
+            + if tight { BEYOND_ANY_BUDGET } else { 0 }
+            + if is_surplus { BEYOND_THE_QUOTA } else { 0 };
         // An invitation keeps a writer's turn, but no memory: other inboxes may have used that up,
         // and this write may be larger than the one that was declined.
         let invited = called && self.can_hold(cx, size, self.ledger.queued_bytes());
         let fits = || !self.declined.has_waiting() && self.has_room(cx, size);
         let relieves = || match pressure {
-            Pressure::Standstill => self.can_relieve(cx, item.cost()),
+            Pressure::Standstill => !is_surplus && self.can_relieve(cx, item.cost()),
             Pressure::Drain => self.can_hold(cx, size, self.ledger.queued_bytes()),
             Pressure::Grown => self.has_spare_room(cx, size),
             Pressure::None | Pressure::Tight => false,
@@ -197,25 +210,30 @@ impl Holder {
     /// A reader waits for a write that only a third copy can make room for.
     pub(super) fn has_write_beyond_reserve(&self, cx: &Context) -> bool {
         let invited = self.declined.has_called().then(|| self.declined.promised());
-        let size = invited.or(self.declined.next_size());
+        let size = invited.or(self.declined.next_size()).or(self.late.last().map(|it| it.1));
         self.ledger.queued() == 0
             && !self.turned_down.is_empty()
-            && size.is_some_and(|size| !self.has_reserve_for(cx, size % BEYOND_ANY_BUDGET))
+            && size.is_some_and(|size| !self.has_reserve_for(cx, bytes_of(size)))
     }
 
     /// Whether the nodes have the memory for a write, on top of the bytes that are `taken` here.
     fn can_hold(&self, cx: &Context, size: u64, taken: u64) -> bool {
-        let within_budget = self.is_within_budget(cx, size, taken);
+        let account = self.ledger.account;
+        let is_surplus =
+            |times| size & BEYOND_THE_QUOTA != 0 && cx.budget.has_references_beyond(account, times);
+        let within_budget =
+            !is_surplus(1) && self.is_within_budget(cx, size & !BEYOND_THE_QUOTA, taken);
         // Or `a | b | c` deadlocks when the bytes that wait for `b` fill the node that `c` is on.
         let from_reserve = taken == 0 && !self.turned_down.is_empty();
         let is_awaited = from_reserve && !self.ledger.has_set_aside();
-        let has_reserve =
-            || self.has_reserve_for(cx, size % BEYOND_ANY_BUDGET) || self.may_overdraw(cx);
-        let within_quota =
-            cx.budget.may_append(self.ledger.account, size % BEYOND_ANY_BUDGET, is_awaited)
-                || is_awaited && self.passes_through(cx, size % BEYOND_ANY_BUDGET);
+        let has_reserve = || self.has_reserve_for(cx, bytes_of(size)) || self.may_overdraw(cx);
+        let within_quota = cx.budget.may_append(account, bytes_of(size), is_awaited)
+            || is_awaited && self.passes_through(cx, bytes_of(size));
         // A saved write is on a reader's node, so none is taken while no reader is here.
-        (within_budget || from_reserve && has_reserve()) && within_quota && self.has_reader_here(cx)
+        (within_budget || from_reserve && has_reserve())
+            && within_quota
+            && !is_surplus(2)
+            && self.has_reader_here(cx)
     }
 
     /// Whether a read waits that would take all of a write of this `cost`. That write holds its memory for no

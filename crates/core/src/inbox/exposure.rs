@@ -80,24 +80,26 @@ impl Holder {
         nodes.next().is_none_or(|first| nodes.any(|node| node != first))
     }
 
-    /// It has asked a node to take a copy, or is sending one.
-    pub(super) fn is_recruiting(&self) -> bool {
+    /// The node to which it is sending a copy, or else the last that it has asked to take one.
+    pub(super) fn recruit(&self) -> Option<NodeId> {
         let Replication { offers, mirrors, .. } = &self.replication;
-        let awaits_seed = |it: &Member| !it.seeded && it.overdue.is_none();
-        !offers.nodes().is_empty() || mirrors.iter().any(awaits_seed)
+        let awaits_seed = |it: &&Member| !it.seeded && it.overdue.is_none();
+        mirrors.iter().find(awaits_seed).map(|it| it.node).or(offers.nodes().last().copied())
     }
 
-    /// A late copy of it could lose no byte, and the link is busy with others.
-    fn awaits_turn_to_copy(&self, cx: &Context) -> bool {
+    /// A late copy of it could lose no byte and holds up no call, and the link to `node` is busy with others.
+    fn awaits_turn_to_copy(&self, cx: &Context, node: NodeId) -> bool {
         self.ledger.bytes() > 0
             && (!self.is_exposed() || self.has_spare_copy(cx))
-            && !self.is_recruiting()
-            && !cx.budget.may_copy_unexposed()
+            && self.recruit().is_none()
+            && !self.replication.owes()
+            && !cx.budget.may_copy_unexposed(node)
     }
 
     /// Asks `node` to take a copy, unless the exposed inboxes need the link.
     pub(super) fn offer(&mut self, cx: &mut Context, node: Option<NodeId>, burden: Burden) {
-        self.replication.offers.is_put_off = node.is_some() && self.awaits_turn_to_copy(cx);
+        self.replication.offers.is_put_off =
+            node.is_some_and(|it| self.awaits_turn_to_copy(cx, it));
         if self.replication.offers.is_put_off {
             return cx.tick_soon();
         }

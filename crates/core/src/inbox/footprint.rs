@@ -6,6 +6,7 @@ use crate::arbiter::Name;
 use crate::budget::{Account, Held, Tally};
 use crate::context::{Context, Event, Parting};
 use crate::driver::{Effect, Placement, Role};
+use crate::id::NodeId;
 use crate::ledger::Ledger;
 use crate::stream::Address;
 
@@ -21,8 +22,8 @@ pub(super) struct Footprint {
     /// Its stream is over, so any bytes are kept only for a straggler that may never be back. They are
     /// bounded as exposed bytes, and its user, who cannot free them, does not pay for them.
     pub has_ended: bool,
-    /// It is a holder that has asked a node to take a copy, or is sending one.
-    pub is_copying: bool,
+    /// See `Holder::recruit`.
+    pub recruit: Option<NodeId>,
     pub seats: usize,
     pub name: Option<Name>,
     pub role: Option<Role>,
@@ -39,7 +40,7 @@ impl Footprint {
             is_pinned: ledger.is_pinned(),
             is_overdrawn: ledger.is_overdrawn(),
             has_ended: ledger.ending().is_some(),
-            is_copying: holder.is_recruiting(),
+            recruit: holder.recruit(),
             seats: ledger.seats.len(),
             name: ledger.name().cloned(),
             role: Some(Role::Holder(holder.id)),
@@ -72,7 +73,8 @@ impl Footprint {
             Held::bytes(before.kept_bytes()),
             Held::bytes(after.kept_bytes()),
         );
-        budget.record_copying(before.copying_bytes(), after.copying_bytes());
+        before.recruit.inspect(|&node| budget.record_copying(node, before.bytes, 0));
+        after.recruit.inspect(|&node| budget.record_copying(node, 0, after.bytes));
         budget.shared.record(account, is_holder, before.shared(), after.shared());
         budget.exposed.record(account, is_holder, before.exposed(), after.exposed());
     }
@@ -91,10 +93,6 @@ impl Footprint {
             },
             false => Held::mirrored(bytes),
         }
-    }
-
-    fn copying_bytes(&self) -> u64 {
-        if self.is_copying { self.bytes } else { 0 }
     }
 
     fn kept_bytes(&self) -> u64 {

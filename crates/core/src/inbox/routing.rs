@@ -169,6 +169,12 @@ impl Inboxes {
                 self.tell_trails(cx, node, inbox, from);
             }
             cx.tell(node, inbox, from, answer.unwrap_or(ToReference::Gone));
+            // A holder that is silent will not say where its standby is.
+            if address.is_some_and(|it| cx.misses(it.node))
+                && let Some(address) = self.mirrors.heir(cx.id, inbox)
+            {
+                cx.tell(node, inbox, from, ToReference::Prepared { address });
+            }
         }
     }
 

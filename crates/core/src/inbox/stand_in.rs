@@ -6,6 +6,7 @@
 
 use super::holder::Holder;
 use crate::context::Context;
+use crate::id::NodeId;
 use crate::ledger::Seat;
 use crate::timing::STAND_IN_LIFE;
 
@@ -23,9 +24,9 @@ impl Holder {
         self.needed_stand_in.is_some() && self.ledger.queued() > 0
     }
 
-    /// It has yet to ask for one, and the copies that this node is sending already take up their part of the link.
-    pub(super) fn awaits_turn_for_stand_in(&self, cx: &Context) -> bool {
-        !self.is_recruiting() && !cx.budget.may_copy_as_a_precaution()
+    /// It has yet to ask for one, and the copies on their way to `node` already take up their part of the link.
+    pub(super) fn awaits_turn_for_stand_in(&self, cx: &Context, node: NodeId) -> bool {
+        self.recruit().is_none() && !cx.budget.may_copy_as_a_precaution(node)
     }
 
     /// Due on every sweep. Returns whether a stand-in has just ceased to be kept.

@@ -67,6 +67,14 @@ impl Turns {
         Some(reference)
     }
 
+    /// Lets the first that is `wanted`, if any is, go before all others. Returns the size of whichever is first then.
+    pub fn put_first(&mut self, wanted: impl Fn(ReferenceId) -> bool) -> Option<u64> {
+        if let Some(at @ 1..) = self.waiting.iter().position(|&(waiter, _)| wanted(waiter)) {
+            self.waiting.make_contiguous()[..=at].rotate_right(1);
+        }
+        self.next_size()
+    }
+
     /// Lets all others go before `these`.
     pub fn put_last(&mut self, these: impl Fn(ReferenceId) -> bool) {
         self.waiting.make_contiguous().sort_by_key(|&(waiter, _)| these(waiter));
@@ -89,11 +97,14 @@ impl Turns {
         at.map(|at| self.called.remove(at)).is_some()
     }
 
-    /// Gives up on those that have not come in time. Returns whether there were any.
-    pub fn expire(&mut self, now: Time, patience: Duration) -> bool {
-        let before = self.called.len();
-        self.called.retain(|&(_, _, called)| now.since(called) < patience);
-        self.called.len() < before
+    /// Gives up on those that have not come in time, and returns them.
+    pub fn expire(&mut self, now: Time, patience: Duration) -> Order {
+        let late = self.called.extract_if(.., |&mut (_, _, called)| now.since(called) >= patience);
+        late.map(|(reference, size, _)| (reference, size)).collect()
+    }
+
+    pub fn size_if_called(&self, reference: ReferenceId) -> Option<u64> {
+        self.called.iter().find(|it| it.0 == reference).map(|it| it.1)
     }
 
     pub fn has_called(&self) -> bool {

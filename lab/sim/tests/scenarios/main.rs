@@ -6,6 +6,7 @@
 mod alone;
 mod asking;
 mod bad_input;
+mod bystanders;
 mod census;
 mod costs;
 mod crowded;
@@ -21,6 +22,7 @@ mod give_up;
 mod giving_up;
 mod half_closes;
 mod idle_paths;
+mod invitations;
 mod known;
 mod late;
 mod listening;
