@@ -33,7 +33,7 @@ use driftline_client::{Direction, Endpoint, Framing, Node, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::NodeId;
 use driftline_stage::copying::{Fate, Label, OutputCall};
-use driftline_stage::group_signals::{Received, Relay, relays, signal_for_line};
+use driftline_stage::group_signals::{GroupSignal, Received, Relay, relays, signal_for_line};
 use driftline_stage::{Activity, Exit, Input, Order, Plan, Report, UnixPath, UnknownPids, Want};
 use rand::seq::SliceRandom;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
@@ -185,6 +185,9 @@ pub struct Crew {
     /// What the members have last been told of their `kill 0`.
     relayed: Vec<Relay>,
     signals_sent: u64,
+    /// This command's own signals that some member has yet to get, and those who wait for that.
+    undelivered: Vec<GroupSignal>,
+    fences: Vec<Sender<()>>,
 }
 
 struct Member {
@@ -208,9 +211,12 @@ enum Event {
     Order(usize, Order),
     CommonFate(Vec<i32>, Fate),
     News(News),
+    Fence(Sender<()>),
 }
 
 pub enum News {
+    /// An input of the caller's has ended, and the members hear of that once this is dropped. See [`Crew::drop_after_signals`].
+    InputEnded(Sender<()>),
     /// A member runs for the first time.
     Started,
     /// See [`Report::Outlived`].
@@ -289,6 +295,8 @@ impl Crew {
             avoided: Vec::new(),
             relayed: Vec::new(),
             signals_sent: 0,
+            undelivered: Vec::new(),
+            fences: Vec::new(),
         })
     }
 
@@ -414,6 +422,21 @@ impl Crew {
         }
     }
 
+    /// Waits until the members have had every signal that this command has been sent so far.
+    pub fn signal_awaiter(&self) -> impl Fn() + use<> {
+        let post = self.post.clone();
+        move || {
+            let (fence, dropped) = mpsc::channel();
+            post.send(Event::News(News::InputEnded(fence))).ok();
+            dropped.recv().ok();
+        }
+    }
+
+    /// Once the signals that have been announced so far are delivered.
+    pub fn drop_after_signals(&self, fence: Sender<()>) {
+        self.post.send(Event::Fence(fence)).ok();
+    }
+
     /// Tells the member that has made a write what has become of it.
     pub fn fate_announcer(&self) -> impl Fn(Label, Fate) + use<> {
         let post = self.post.clone();
@@ -461,6 +484,9 @@ impl Crew {
     pub fn signal(&mut self, signal: i32) {
         let order = signal_for_line(signal, self.signals_sent);
         self.signals_sent += 1;
+        if let Order::GroupSignal(relay) = order {
+            self.undelivered.push(relay.signal);
+        }
         self.members.iter().for_each(|member| member.order(order));
     }
 
@@ -492,6 +518,11 @@ impl Crew {
         let timeout = timeout.min(self.churn.time_left());
         match self.events.recv_timeout(timeout).ok()? {
             Event::News(news) => Some(news),
+            Event::Fence(fence) => {
+                self.fences.push(fence);
+                self.relay_group_signals();
+                None
+            }
             Event::CommonFate(numbers, fate) => {
                 for (member, index) in self.members.iter().zip(0..) {
                     let label = |&number| Label { member: index, number, ordinal: 0 };
@@ -623,6 +654,11 @@ impl Crew {
             self.members.iter().for_each(|member| member.order(Order::GroupSignal(relay)));
         }
         self.relayed = due;
+        let living = self.members.iter().filter(|it| it.line.is_some());
+        self.undelivered.retain(|&signal| living.clone().any(|it| !it.group_signals.has(signal)));
+        if self.undelivered.is_empty() {
+            self.fences.clear();
+        }
     }
 }
 

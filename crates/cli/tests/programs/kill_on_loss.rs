@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 
-use super::{Job, MODES, Paused, Rig, numbers, warden_of};
+use super::{Job, MODES, Rig, numbers};
 use crate::sandbox::{eventually, text};
 
 const LINES: usize = 3_000;
@@ -140,31 +140,62 @@ fn without_a_loss_the_result_is_bashs() {
     }
 }
 
-/// The last stage's warden stands still, so its signal comes late. The first must keep its output open until then.
+fn nft(rules: &str) {
+    assert!(Command::new("nft").arg(rules).status().unwrap().success());
+}
+
+/// For half a second the last stage's node hears only the first stage's, so its signal comes after the end of its input.
 #[test]
 fn nor_does_one_of_a_line_that_is_interrupted_or_a_job_that_is_cancelled() {
     let rig = Rig::new();
-    let line = "{ trap ': >written; exit' INT TERM; while :; do sleep 0.05; done; } | { : >began; cat >/dev/null; : >published; }";
+    let line = "{ trap ': >written; exit' INT TERM; : >set; while :; do sleep 0.05; done; } | { : >began; cat >/dev/null; : >published; }";
     for is_job in [false, true] {
         let id =
             is_job.then(|| text(&rig.command("run --detach").arg(line).output().unwrap().stdout));
         let running = id.is_none().then(|| rig.start("", line));
-        await_file(&rig, "began");
-        rig.move_to_empty_node("{ : >began");
-        let warden = {
-            let cat = || rig.processes().into_iter().find(|it| it.command.trim() == "cat");
-            eventually("it reads", || cat().is_some());
-            Paused::new(warden_of(crate::large::figure(cat().unwrap().pid, "status", "PPid:")))
-        };
+        let [first, last] = [("set", "{ trap"), ("began", "{ : >began")].map(|(file, stage)| {
+            await_file(&rig, file);
+            fs::remove_file(rig.path().join(file)).unwrap();
+            rig.move_to_empty_node(stage);
+            let name = rig.stage(stage)["node"].clone();
+            let node = rig.list("nodes").into_iter().find(|it| it["name"] == name).unwrap();
+            node["address"].as_str().unwrap().split_once(':').unwrap().0.to_owned()
+        });
+        // The last stage's node is about to lose the arbiter, through which a command finds its job.
+        let name = rig.stage("{ trap")["node"].as_str().unwrap().to_owned();
+        let beside_first = format!("cluster/sockets/{name}.clients");
+        nft(&format!(
+            "add table ip late; add chain ip late in {{ type filter hook input priority 0; }};
+            add rule ip late in ip daddr {last} ip saddr != {first} drop"
+        ));
         running.iter().for_each(|it| it.signal(Signal::INT));
-        let cancel = id.map(|id| Job::start(&mut rig.command(&format!("jobs cancel {id}"))));
+        let cancel = id.map(|id| {
+            let mut cancel = rig.command(&format!("jobs cancel {id}"));
+            Job::start(cancel.env("DRIFTLINE_SOCKET", &beside_first))
+        });
         await_file(&rig, "written");
-        std::thread::sleep(std::time::Duration::from_millis(300));
-        drop(warden);
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        nft("delete table ip late");
         running.into_iter().chain(cancel).for_each(|it| drop(it.finish()));
         assert!(!has_published(&rig), "as a job: {is_job}");
-        fs::remove_file(rig.path().join("began")).unwrap();
     }
+}
+
+/// The command's first process, which hears its signals, stands still as its input ends.
+#[test]
+fn nor_does_the_first_stage_if_the_same_interrupt_has_ended_its_callers_pipe() {
+    let rig = Rig::new();
+    let mut job = rig.start("", "{ : >began; cat >/dev/null; : >published; }");
+    await_file(&rig, "began");
+    job.signal(Signal::STOP);
+    let stat = format!("/proc/{}/stat", job.child.id());
+    eventually("it has stopped", || fs::read_to_string(&stat).unwrap().contains(") T "));
+    job.signal(Signal::INT);
+    job.child.stdin = None;
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    job.signal(Signal::CONT);
+    assert_eq!(job.finish().status, 130);
+    assert!(!has_published(&rig));
 }
 
 #[test]

@@ -68,7 +68,7 @@ impl Received {
         self.0.get(&sender).map_or(0, |it| it.ordinal.saturating_add(1))
     }
 
-    fn has(&self, signal: GroupSignal) -> bool {
+    pub fn has(&self, signal: GroupSignal) -> bool {
         signal.ordinal < self.next_ordinal(signal.sender)
     }
 }

@@ -5,10 +5,12 @@
 //! Until then the two act as one: the child gets each signal from its parent, once, and dies with it.
 
 use std::collections::BTreeSet;
+use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use std::sync::{Arc, OnceLock};
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, SystemTime};
 use std::{process, thread};
 
@@ -71,7 +73,8 @@ struct Link {
     socket: UnixStream,
     on_signal: OnceLock<Box<dyn Fn(i32) + Send + Sync>>,
     interrupted_at: OnceLock<SystemTime>,
-    is_flushed: OnceLock<()>,
+    /// Each waits for an answer to `Flush`. None once no answer can come.
+    flushes: Mutex<Option<VecDeque<Sender<()>>>>,
     is_released: OnceLock<()>,
     /// See [`Foreground::outlive_a_kill`].
     grace: OnceLock<Duration>,
@@ -172,6 +175,12 @@ pub fn die_of(signal: i32) {
     }
 }
 
+impl Link {
+    fn flushes(&self) -> MutexGuard<'_, Option<VecDeque<Sender<()>>>> {
+        self.flushes.lock().expect("no holder panics")
+    }
+}
+
 impl Foreground {
     pub fn take_signals(&self, on_signal: impl Fn(i32) + Send + Sync + 'static) {
         self.0.on_signal.get_or_init(|| Box::new(on_signal));
@@ -188,10 +197,12 @@ impl Foreground {
         self.0.interrupted_at.get().copied()
     }
 
-    /// Waits until `interrupted_at` knows of any signal that was sent before the first call of this.
+    /// Waits until any signal that was sent before this call has been passed on, and `interrupted_at` knows of it.
     pub fn flush_signals(&self) {
+        let (waiter, answer) = mpsc::channel();
+        self.0.flushes().iter_mut().zip([waiter]).for_each(|(all, it)| all.push_back(it));
         self.tell(&FromChild::Flush);
-        self.0.is_flushed.wait();
+        answer.recv().ok();
     }
 
     /// Whether the user has asked for that, and the caller still waits.
@@ -215,12 +226,12 @@ impl Foreground {
     }
 
     fn listen(socket: UnixStream, has_retries: bool) -> Self {
-        let (on_signal, interrupted_at, is_flushed, is_released, grace) = Default::default();
+        let (on_signal, interrupted_at, is_released, grace) = Default::default();
         let link = Arc::new(Link {
             socket,
             on_signal,
             interrupted_at,
-            is_flushed,
+            flushes: Mutex::new(Some(VecDeque::new())),
             is_released,
             grace,
             has_retries,
@@ -229,7 +240,7 @@ impl Foreground {
         thread::spawn(move || {
             while let Some(message) = receive(&link.socket) {
                 let FromParent::Signal { signal, not_before } = message else {
-                    link.is_flushed.get_or_init(|| ());
+                    link.flushes().as_mut().and_then(VecDeque::pop_front);
                     continue;
                 };
                 if ENDING.contains(&signal) {
@@ -241,12 +252,13 @@ impl Foreground {
             if link.is_released.get().is_none() {
                 if let Some((&grace, on_signal)) = link.grace.get().zip(link.on_signal.get()) {
                     link.interrupted_at.get_or_init(|| SystemTime::now() - NOTE_QUIET_EVERY);
-                    link.is_flushed.get_or_init(|| ());
                     on_signal(SIGKILL);
+                    link.flushes().take();
                     thread::sleep(grace);
                 }
                 die_of(SIGKILL);
             }
+            link.flushes().take();
         });
         foreground
     }

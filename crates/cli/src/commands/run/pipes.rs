@@ -435,8 +435,12 @@ fn on_demand(crew: &Crew, number: i32, source: Source) -> Result<(Stream, Demand
 fn inlet(
     crew: &Crew,
     number: i32,
-    read: impl FnMut(&mut [u8]) -> io::Result<Option<usize>> + Send + 'static,
+    mut read: impl FnMut(&mut [u8]) -> io::Result<Option<usize>> + Send + 'static,
 ) -> Result<Stream> {
+    // Its writer may have died of the same Ctrl-C that the stages have yet to get.
+    let await_signals = crew.signal_awaiter();
+    let read =
+        move |buffer: &mut [u8]| read(buffer).inspect(|it| _ = it.is_none().then(&await_signals));
     let (reader, writer) = crew.pipe_to_member()?;
     let name = if number == 0 { "stdin".into() } else { format!("descriptor {number}") };
     thread::spawn(move || {

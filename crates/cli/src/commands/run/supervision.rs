@@ -102,6 +102,10 @@ impl Supervision<'_> {
     fn on_news(&mut self, news: News, progress: &mut Progress) -> Result<()> {
         match news {
             News::Started => {}
+            News::InputEnded(fence) => {
+                self.foreground.flush_signals();
+                self.crew.drop_after_signals(fence);
+            }
             News::Wants { member, number, answers, want } => {
                 self.pipes.on_wanted(member, number, answers, want)
             }
