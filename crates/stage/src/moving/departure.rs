@@ -335,7 +335,9 @@ impl Warden {
         self.hold_parked()?;
         self.births.forget_later_lookups();
         self.discard_traps_from(dump.dumper)?;
-        if has_failed && !dump.tracks.iter_mut().all(|it| it.clean_up(&mut self.threads)) {
+        if !has_failed {
+            dump.tracks.iter_mut().for_each(Tracks::restore_registers);
+        } else if !dump.tracks.iter_mut().all(|it| it.clean_up(&mut self.threads)) {
             let why = format!("{}, and left it damaged", dump.criu.complaint());
             return Err(io::Error::other(why));
         }

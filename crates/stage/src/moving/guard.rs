@@ -167,6 +167,11 @@ impl Tracks {
         }
     }
 
+    /// For a dump that has succeeded. CRIU then puts back only the registers that it knows of.
+    pub fn restore_registers(&mut self) {
+        self.thread.set_vector_registers(&mut self.vector_registers);
+    }
+
     /// Says whether the thread can go on. It must be held again, unless it has died.
     pub fn clean_up(&mut self, threads: &mut Threads) -> bool {
         let thread = self.thread;

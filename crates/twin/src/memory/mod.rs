@@ -60,7 +60,7 @@ pub fn pages_of_file(
     range: &Range<u64>,
 ) -> std::io::Result<Vec<Range<u64>>> {
     let mut pages = pagemap::Pages::default();
-    pagemap::Pagemap::open(process)?.list(range, &mut pages)?;
+    pagemap::Pagemap::open(process)?.list(range, true, &mut pages)?;
     Ok(Ranges::from_iter(Some(range.clone())).without(&pages.owned).iter().collect())
 }
 

@@ -19,9 +19,10 @@ const PAGEMAP_SCAN: libc::Ioctl = libc::_IOWR::<pm_scan_arg>(b'f' as u32, 16);
 const REGIONS_MAX: usize = 256;
 const ENTRIES_MAX: u64 = 8192;
 const ENTRY_IS_FILE: u64 = 1 << 61;
+const ENTRY_IS_SWAPPED: u64 = 1 << 62;
 const ENTRY_IS_PRESENT_OR_SWAPPED: u64 = 3 << 62;
 
-pub(super) struct Pagemap(File);
+pub(super) struct Pagemap(File, Thread);
 
 #[derive(Default)]
 pub(super) struct Pages {
@@ -32,7 +33,7 @@ pub(super) struct Pages {
 
 impl Pagemap {
     pub fn open(process: Thread) -> io::Result<Self> {
-        File::open(format!("/proc/{}/pagemap", process.0)).map(Self)
+        File::open(format!("/proc/{}/pagemap", process.0)).map(|it| Self(it, process))
     }
 
     /// Adds the pages of some private areas. If it `protects`, that is done as each page is looked at, and the kernel
@@ -55,21 +56,50 @@ impl Pagemap {
             return_mask: (PAGE_IS_WPALLOWED | PAGE_IS_WRITTEN | PAGE_IS_SWAPPED).into(),
             ..about(range)
         };
+        let mut swapped = Ranges::default();
         self.ask(question, |found| {
             pages.owned.push(found.start..found.end);
+            if has_file && found.categories & u64::from(PAGE_IS_SWAPPED) != 0 {
+                swapped.push(found.start..found.end);
+            }
             if found.categories == PAGE_IS_WPALLOWED.into() {
                 pages.unwritten.push(found.start..found.end);
             }
-        })
+        })?;
+        self.disown_dropped(&swapped, pages)
     }
 
     /// The same on any kernel, with every page counted as written.
-    pub fn list(&self, range: &Range<u64>, pages: &mut Pages) -> io::Result<()> {
+    pub fn list(&self, range: &Range<u64>, has_file: bool, pages: &mut Pages) -> io::Result<()> {
+        let mut swapped = Ranges::default();
         self.visit_entries(range, |page, entry| {
             if entry & ENTRY_IS_PRESENT_OR_SWAPPED != 0 && entry & ENTRY_IS_FILE == 0 {
-                pages.owned.push(page);
+                pages.owned.push(page.clone());
+                if has_file && entry & ENTRY_IS_SWAPPED != 0 {
+                    swapped.push(page);
+                }
             }
-        })
+        })?;
+        self.disown_dropped(&swapped, pages)
+    }
+
+    /// A protected copy of a file's page leaves a marker when it is dropped, which looks like a page that is swapped out.
+    /// A read tells them apart: it brings the file's own page in place of a marker, or fails beyond the file's end.
+    fn disown_dropped(&self, swapped: &Ranges, pages: &mut Pages) -> io::Result<()> {
+        if swapped.is_empty() {
+            return Ok(());
+        }
+        let (memory, mut dropped) = (File::open(format!("/proc/{}/mem", self.1.0))?, Ranges::default());
+        for start in swapped.iter().flat_map(|it| it.step_by(PAGE as usize)) {
+            let is_read = memory.read_exact_at(&mut [0], start).is_ok();
+            self.visit_entries(&(start..start + PAGE), |page, entry| {
+                if !is_read || entry & ENTRY_IS_FILE != 0 {
+                    dropped.push(page);
+                }
+            })?;
+        }
+        pages.owned = pages.owned.without(&dropped);
+        Ok(())
     }
 
     /// Adds the pages of a file that the process has at hand.

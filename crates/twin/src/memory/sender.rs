@@ -224,7 +224,7 @@ impl Sender {
             let (range, has_file) = (runs::span(areas), areas[0].file.is_some());
             match self.tracker {
                 Some(_) => self.pagemap.scan(&range, has_file, protects, &mut pages),
-                None => self.pagemap.list(&range, &mut pages),
+                None => self.pagemap.list(&range, has_file, &mut pages),
             }?;
         }
         Ok((map, pages))

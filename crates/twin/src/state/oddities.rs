@@ -18,6 +18,8 @@ const ARCH_GET_CPUID: i32 = 0x1011;
 const ARCH_GET_XCOMP_PERM: i32 = 0x1022;
 /// The registers of AMX, for which a process must ask.
 const TILE_DATA: u64 = 1 << 18;
+/// Neither a twin nor CRIU carries that permission.
+pub(super) const USES_AMX: &str = "may use AMX";
 const SS_AUTODISARM: u64 = 1 << 31;
 const PR_GET_IO_FLUSHER: i32 = 58;
 const PR_GET_MEMORY_MERGE: i32 = 68;
@@ -96,7 +98,7 @@ pub(super) fn ask_thread(
             (done.result(cpuid) == 0, "has forbidden itself CPUID"),
             (secure_bits != 0, &format!("has secure bits set ({secure_bits:#x})")),
             (done.result(flusher) > 0, "serves a device or a file system"),
-            (word(permitted) & TILE_DATA != 0, "may use AMX"),
+            (word(permitted) & TILE_DATA != 0, USES_AMX),
             (
                 word(signal_stack.at(8)) & SS_AUTODISARM != 0,
                 "has a signal stack that each signal disarms",

@@ -71,7 +71,12 @@ impl Portrait {
         let mut sitting = Sitting::new(threads, external, run)?;
         sitting.check_threads()?;
         sitting.check_openings()?;
-        sitting.draw()
+        let portrait = sitting.draw()?;
+        // The target would refuse that too, but only after a dump, which clears the tile registers.
+        match portrait.traits.iter().find(|it| it.1 == oddities::USES_AMX) {
+            Some((thread, lost)) => Err(refusal(*thread, format!("{lost}, which no move carries"))),
+            None => Ok(portrait),
+        }
     }
 
     /// Completes the restored program, which must be held. Fails if it lacks one of the traits.

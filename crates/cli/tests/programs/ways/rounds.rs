@@ -420,3 +420,31 @@ int main(int count, char **words) {
     job.finish().expect(0, &[]);
     assert!(moved.status.success(), "it stays: {moved:?}");
 }
+
+/// It changes pages of a private mapping and drops them again, by `madvise` or by cutting the file short.
+const ROLLBACKS: &str = r#"
+#include <assert.h>
+#include <sys/mman.h>
+enum { COUNT = 256, PAGE = 4096 };
+static long changed[COUNT], turn;
+int main(void) {
+    int file = open("pages", O_RDWR | O_CREAT | O_TRUNC, 0600);
+    assert(!ftruncate(file, COUNT * PAGE));
+    long (*map)[PAGE / sizeof(long)] = mmap(0, COUNT * PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0);
+    for (; !poll(&(struct pollfd){0, POLLIN}, 1, 0); usleep(100)) {
+        int at = rand() % COUNT;
+        if (changed[at]) assert(map[at][0] == changed[at]), madvise(map[at], PAGE, MADV_DONTNEED), changed[at] = 0;
+        else if (rand() % 2) map[at][0] = changed[at] = ++turn;
+        else ++turn, assert(pwrite(file, &turn, sizeof turn, at * PAGE) > 0 && map[at][0] == turn);
+        if (rand() % 200) continue;
+        assert(!ftruncate(file, at * PAGE) && !ftruncate(file, COUNT * PAGE));
+        while (at < COUNT) changed[at++] = 0;
+    }
+}"#;
+
+#[test]
+fn a_page_of_a_private_mapping_that_is_dropped_meanwhile_shows_the_file_again() {
+    let rig = open_to_all();
+    compile(&rig, "rollbacks", ROLLBACKS);
+    holds_under_moves(&rig, "./rollbacks", 20);
+}
