@@ -7,14 +7,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail};
 use driftline_cluster::ClusterDir;
 use driftline_core::Duty;
+use driftline_node::control::service::Key;
 use driftline_node::control::{ClientError, Request};
 use driftline_node::program::Anchor;
 
 use crate::forecast::try_every_move;
 use crate::maintenance::{POLL, Stays, Subject};
 use crate::options::Format;
-use crate::output;
 use crate::survey::{self, TIMEOUT};
+use crate::{output, services};
 
 const PROGRESS_GAP: Duration = Duration::from_secs(1);
 const DEADLINE_MAX: Duration = Duration::from_secs(366 * 24 * 3600);
@@ -85,20 +86,21 @@ impl Drain {
             subjects.iter_mut().try_for_each(|it| try_every_move(it, &self.plan.nodes))?;
             return self.plan.print(&subjects, forecast);
         }
-        self.plan.carry_out(&mut subjects, |_| Ok(()), "is drained, and can be switched off")
+        self.plan.carry_out(dir, &mut subjects, |_| Ok(()), "is drained, and can be switched off")
     }
 }
 
 impl Leave {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
         let mut subjects = Subject::reach_all(dir, self.plan.nodes.clone())?;
-        self.plan.carry_out(&mut subjects, stop, "has left the cluster")
+        self.plan.carry_out(dir, &mut subjects, stop, "has left the cluster")
     }
 }
 
 impl Plan {
     fn carry_out(
         &self,
+        dir: &ClusterDir,
         subjects: &mut [Subject],
         afterwards: impl Fn(&mut Subject) -> Result<()>,
         ending: &str,
@@ -116,10 +118,14 @@ impl Plan {
                 subject.ask(Request::DrainWithin { time, grace: self.grace })?;
             }
         }
-        let failure = self.follow(subjects, began)?;
+        let failure = self.follow(dir, subjects, began)?;
         if failure.is_none() {
             check_names(subjects)?;
-            subjects.iter_mut().try_for_each(afterwards)?;
+            // The others are reached through this machine's nodes.
+            let here = dir.names();
+            let (last, first): (Vec<_>, Vec<_>) =
+                subjects.iter_mut().partition(|it| here.contains(&it.name));
+            first.into_iter().chain(last).try_for_each(afterwards)?;
         }
         let took = began.elapsed().as_secs_f64();
         self.print(subjects, |subject| match failure {
@@ -135,9 +141,32 @@ impl Plan {
     }
 
     /// Returns why it has stopped waiting, unless every node is drained.
-    fn follow(&self, subjects: &mut [Subject], began: Instant) -> Result<Option<String>> {
+    fn follow(
+        &self,
+        dir: &ClusterDir,
+        subjects: &mut [Subject],
+        began: Instant,
+    ) -> Result<Option<String>> {
         let (mut said, mut next_word) = (BTreeSet::new(), began);
-        while !subjects.iter().all(|subject| subject.report.is_done()) {
+        loop {
+            if subjects.iter().all(|subject| subject.report.is_done()) {
+                let stranded = services::stranded_on(dir, &self.nodes)?;
+                if stranded.is_empty() {
+                    return Ok(None);
+                }
+                let line = |(node, key): (String, Key)| {
+                    format!(
+                        "{node}: waits for another node to save the service `{}`; see `driftline status`",
+                        key.name
+                    )
+                };
+                stranded
+                    .into_iter()
+                    .map(line)
+                    .filter(|it| said.insert(it.clone()))
+                    .for_each(output::note);
+                thread::sleep(PROGRESS_GAP);
+            }
             if let Some(why) = subjects.iter().find_map(hopeless) {
                 return Ok(Some(why));
             }
@@ -166,7 +195,6 @@ impl Plan {
                 }
             }
         }
-        Ok(None)
     }
 
     fn print(&self, subjects: &[Subject], text: impl Fn(&Subject) -> String) -> Result<()> {

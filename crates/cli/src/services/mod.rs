@@ -279,6 +279,28 @@ fn replicas(dir: &ClusterDir, nodes: Vec<String>, key: &Key) -> Result<Vec<(Stri
 type Replicas = BTreeMap<Key, Vec<(String, Replica)>>;
 
 /// With the nodes that have not answered. It fails if none has.
+/// Each service of which these nodes have a copy that nothing runs, with its node, unless another node has saved one. A
+/// node's own drain waits only for the copies that run.
+pub fn stranded_on(dir: &ClusterDir, nodes: &[String]) -> Result<Vec<(String, Key)>> {
+    let (theirs, unheard) = gather(dir, nodes.to_vec(), None)?;
+    anyhow::ensure!(
+        unheard.is_empty(),
+        "{} has not said which services it has",
+        unheard.join(", ")
+    );
+    let theirs = Vec::from_iter(theirs.into_values().flatten().filter(|it| it.1.has_copy));
+    if theirs.is_empty() {
+        return Ok(Vec::new());
+    }
+    let (all, _) = gather(dir, survey::names(&survey::members(dir, &[])?), None)?;
+    let is_kept = |copy: &Replica| {
+        let mut others =
+            all.get(&copy.key).into_iter().flatten().filter(|it| !nodes.contains(&it.0));
+        others.any(|(_, it)| it.has_copy && it.is_saved && it.desired >= copy.desired)
+    };
+    Ok(theirs.into_iter().filter(|it| !is_kept(&it.1)).map(|(node, it)| (node, it.key)).collect())
+}
+
 fn gather(
     dir: &ClusterDir,
     nodes: Vec<String>,

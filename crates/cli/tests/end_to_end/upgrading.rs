@@ -1,8 +1,10 @@
 //! What `driftline upgrade` refuses. `scripts/test-upgrade` takes a cluster from one protocol to the next.
 
+use std::process::Stdio;
+
 use serde_json::Value;
 
-use crate::sandbox::{Sandbox, text};
+use crate::sandbox::{Sandbox, eventually, text};
 
 fn of_each_node(sandbox: &Sandbox, key: &str) -> Vec<Value> {
     sandbox.list("nodes").iter().map(|node| node[key].clone()).collect()
@@ -58,4 +60,30 @@ fn the_version_names_the_commit_and_the_protocol() {
         include_str!("../../../../python/pyproject.toml")
             .contains(&format!("version = \"{release}\""))
     );
+}
+
+/// An operator's `command` comes while the upgrade waits for the drain of n0. Returns what the upgrade says, and n0's duty.
+fn meet_an_upgrade(command: &str, flags: &str) -> (String, Value) {
+    let sandbox = Sandbox::with_cluster(4);
+    let first = of_each_node(&sandbox, "id");
+    let socket = sandbox.path().join("cluster/sockets/n0.clients");
+    let _immovable = driftline_client::Node::connect_at(socket).unwrap();
+    let mut upgrade = sandbox.command(&format!("upgrade {flags}"));
+    let upgrade = upgrade.stderr(Stdio::piped()).spawn().unwrap();
+    eventually("it drains n0", || of_each_node(&sandbox, "duty")[0] == "draining");
+    sandbox.run(command);
+    let ended = upgrade.wait_with_output().unwrap();
+    assert!(!ended.status.success() && of_each_node(&sandbox, "id")[0] == first[0]);
+    (text(&ended.stderr), of_each_node(&sandbox, "duty").remove(0))
+}
+
+#[test]
+fn a_drain_that_is_called_off_leaves_a_cordon_that_has_come_meanwhile() {
+    assert_eq!(meet_an_upgrade("cordon n0", "--timeout 10s").1, "cordoned");
+}
+
+#[test]
+fn it_stops_at_a_node_that_an_operator_has_begun_to_drain_meanwhile() {
+    let (said, duty) = meet_an_upgrade("drain n0 --timeout 1s", "--timeout 30s");
+    assert!(said.contains("a restart would open it") && duty == "draining", "{duty}: {said}");
 }

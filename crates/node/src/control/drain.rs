@@ -1,5 +1,6 @@
 //! What a node says of its drain, or of the drain that it would have.
 
+use driftline_codec::Since;
 use driftline_core::{Duty, Holdings, ProcessId};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,9 @@ pub struct DrainReport {
     pub doors: Vec<Option<String>>,
     /// No process is left but doors, their connections and services' controllers.
     pub has_only_doors: bool,
+    /// An operator has asked for this drain, and may switch the node off once it has ended.
+    #[serde(with = "Since::<51>")]
+    pub is_operators: bool,
 }
 
 /// A process that a drain has not been able to move.

@@ -20,6 +20,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 pub use destination::{Destination, allows};
 pub use driftline_arbiter::MemberHealth;
+use driftline_codec::New;
 use driftline_core::{Id, InboxView, MoveOutcome, NodeId, ProcessId, ReferenceView, Usage};
 use driftline_pki::{AdminProof, IssuedPass, PublicKey};
 pub use job_id::JobId;
@@ -150,6 +151,17 @@ pub enum Request {
     SetUpgrade(Option<Vec<u8>>),
     /// Replies `Process`, or refuses with the node to which it last left this one, if that is remembered.
     Locate(ProcessId),
+    /// As the requests for an operator's drain, for one that only leads up to a restart. It never ends or takes over an
+    /// operator's cordon or drain. Replies `Drain`.
+    ForRestart(New<51>, RestartStep),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestartStep {
+    Cordon,
+    Drain,
+    /// The node is then as its operator has left it.
+    CallOff,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -45,6 +45,7 @@ impl Request {
             Self::Cordon | Self::Drain { .. } | Self::Uncordon | Self::DrainReport => Right::Admin,
             Self::CordonForDrain | Self::DrainWithin { .. } | Self::ReopenRegister => Right::Admin,
             Self::RaiseProtocol | Self::Upgrade | Self::SetUpgrade(_) => Right::Admin,
+            Self::ForRestart(..) => Right::Admin,
             Self::Missed | Self::DeclareDead(_) | Self::KillHereFrom(_) => Right::Admin,
             Self::Subscribe | Self::Stop | Self::KillFrom(_) | Self::TryMove { .. } => Right::Admin,
         }

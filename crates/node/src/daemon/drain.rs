@@ -14,8 +14,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Daemon;
 use super::deadline::Deadline;
+use super::refusals::Refused;
 use crate::allocation::NodeSet;
-use crate::control::{DrainReport, Refusal, Response, Straggler};
+use crate::control::{DrainReport, Refusal, Response, RestartStep, Straggler};
 use crate::front::Change;
 use crate::host::Host;
 use crate::program::Anchor;
@@ -23,14 +24,10 @@ use crate::program::Anchor;
 /// Keeps the turnstile busy, and leaves a move that somebody else asks for only a short wait.
 /// A user who has none under way gets one more, since others can stall the moves of their own programs.
 const MOVES_AT_ONCE: usize = 16;
-const ROUND: Duration = Duration::from_millis(100);
-/// A program is frozen for each try, so one that cannot be saved is tried ever more seldom.
-const RETRY_MAX: Duration = Duration::from_secs(10);
+pub(super) const ROUND: Duration = Duration::from_millis(100);
 /// How much of SIGTERM's time is kept for parking the connections at doors.
 const HANDOVER_TIME: Duration = Duration::from_secs(10);
 const TIMEOUT_DEFAULT: Duration = Duration::from_secs(60);
-/// A deadline ends no process for what one target has said. So many must have refused it, or one so often.
-const CHANCES: u8 = 4;
 const STRAGGLERS_NAMED: usize = 100;
 
 pub(super) struct Evacuation {
@@ -61,16 +58,6 @@ struct Termination {
     has_said_so: bool,
 }
 
-struct Refused {
-    why: String,
-    /// How many more refusals it takes before a deadline applies.
-    chances: u8,
-    pause: Duration,
-    again_at: Instant,
-    /// The targets of its tries, since each last had one.
-    tried: Vec<NodeId>,
-}
-
 impl Daemon {
     pub(super) fn take_duty(&mut self, duty: Duty, close_doors: bool) -> Result<Response, Refusal> {
         if !duty.is_leaving() && self.evacuation.as_ref().is_some_and(|it| it.termination.is_some())
@@ -85,6 +72,26 @@ impl Daemon {
             self.close_doors();
         }
         Ok(Response::Drain(self.drain_report()))
+    }
+
+    pub(super) fn drain_for_operator(
+        &mut self,
+        duty: Duty,
+        close_doors: bool,
+    ) -> Result<Response, Refusal> {
+        self.take_duty(duty, close_doors)?;
+        self.is_operators_drain = true;
+        Ok(Response::Drain(self.drain_report()))
+    }
+
+    pub(super) fn drain_for_restart(&mut self, step: RestartStep) -> Result<Response, Refusal> {
+        let duty = match step {
+            _ if self.is_operators_drain => return Ok(Response::Drain(self.drain_report())),
+            RestartStep::Cordon => Duty::Cordoned,
+            RestartStep::Drain => Duty::Draining,
+            RestartStep::CallOff => self.registrar.lasting_duty(),
+        };
+        self.take_duty(duty, false)
     }
 
     pub(super) fn set_deadline(
@@ -145,7 +152,10 @@ impl Daemon {
         for (process, outcome) in std::mem::take(&mut self.host.evacuated) {
             if evacuation.on_ended(now, process, &outcome) {
                 if !matches!(outcome, MoveOutcome::Refused(MoveRefusal::SaveFailed(_))) {
-                    self.host.note_no_target(process, evacuation.refused[&process].why.clone());
+                    self.host.note_no_target(
+                        process,
+                        evacuation.refused[&process].why.clone().unwrap_or_default(),
+                    );
                 }
                 evacuation.enforce_deadline(now, process, &mut self.host);
             }
@@ -165,7 +175,7 @@ impl Daemon {
                 evacuation.survey(now, owned.collect());
             }
         }
-        while let Some((process, target)) = evacuation.next_move(|process, open| {
+        while let Some((process, target)) = evacuation.next_move(now, |process, open| {
             let nodes = Some(self.host.nodes_of(process)).filter(NodeSet::is_bound)?;
             let allows =
                 |&it: &NodeId| self.peers.find(it).is_some_and(|it| nodes.allows(&it.name));
@@ -240,7 +250,7 @@ impl Daemon {
 
     pub(super) fn drain_report(&self) -> DrainReport {
         let (me, duty) = (self.core.id(), self.core.duty());
-        let refusal = |process| Some(&self.evacuation.as_ref()?.refused.get(&process)?.why);
+        let refusal = |process| self.evacuation.as_ref()?.refused.get(&process)?.why.as_ref();
         let mut stuck: Vec<_> = (self.host.residents())
             .filter(|&(process, _, anchor)| anchor.is_some() || refusal(process).is_some())
             .collect();
@@ -259,6 +269,7 @@ impl Daemon {
             announced: self.core.is_announced(),
             doors: self.host.services_of_doors(),
             has_only_doors: self.host.has_only_doors(),
+            is_operators: self.is_operators_drain,
             is_cordon_saved: self.is_cordon_saved(),
             targets: self.peers.names.open().iter().filter(|&&node| node != me).count() as u32,
             moved: self.evacuation.as_ref().map_or(0, |it| it.moved),
@@ -346,6 +357,7 @@ impl Evacuation {
     /// `allows` gives those of the open nodes that may take a process, unless all may. There is no target if none does.
     fn next_move(
         &mut self,
+        now: Instant,
         allows: impl Fn(ProcessId, &[NodeId]) -> Option<Vec<NodeId>>,
     ) -> Option<(ProcessId, Option<NodeId>)> {
         let under_way = |user| self.moving.values().filter(|it| it.0 == user).count();
@@ -362,23 +374,17 @@ impl Evacuation {
             return Some((process, None));
         }
         self.turn += 1;
-        let mut in_turn = targets.iter().cycle().skip(self.turn % targets.len()).copied();
-        let target = match self.refused.get_mut(&process).map(|it| &mut it.tried) {
-            Some(tried) => {
-                if targets.iter().all(|it| tried.contains(it)) {
-                    tried.clear();
-                }
-                in_turn.find(|it| !tried.contains(it))?
-            }
-            None => in_turn.next()?,
-        };
+        let in_turn = targets.iter().cycle().skip(self.turn % targets.len()).copied();
+        let due_at = self.deadline.as_ref().map(|it| it.next_step_at(process));
+        let refused = self.refused.entry(process).or_insert_with(|| Refused::new(now));
+        let target = refused.choose(now, due_at, in_turn.take(targets.len()))?;
         self.moving.insert(process, (user, target));
         Some((process, Some(target)))
     }
 
     /// Says whether it was refused.
     fn on_ended(&mut self, now: Instant, process: ProcessId, outcome: &MoveOutcome) -> bool {
-        let Some((_, target)) = self.moving.remove(&process) else {
+        let Some((user, target)) = self.moving.remove(&process) else {
             return false; // An earlier drain asked for it.
         };
         self.has_progressed = true;
@@ -387,11 +393,10 @@ impl Evacuation {
             MoveOutcome::Refused(MoveRefusal::AlreadyMoving) => {}
             MoveOutcome::Refused(why) => {
                 let refused = self.refused.entry(process).or_insert_with(|| Refused::new(now));
-                refused.pause = (2 * refused.pause).clamp(ROUND, RETRY_MAX);
-                (refused.why, refused.again_at) = (explain_refusal(why), now + refused.pause);
-                refused.tried.push(target);
-                let is_own = matches!(why, MoveRefusal::SaveFailed(_));
-                refused.chances = if is_own { 0 } else { refused.chances.saturating_sub(1) };
+                refused.on_refusal(now, target, why);
+                if refused.again_at <= now {
+                    self.waiting.entry(user).or_default().push(process);
+                }
                 return true;
             }
         }
@@ -400,7 +405,7 @@ impl Evacuation {
 
     /// Nothing was frozen for that, so it is looked at again in each round.
     fn on_no_target(&mut self, now: Instant, process: ProcessId, why: String) {
-        self.refused.insert(process, Refused { why, chances: 0, ..Refused::new(now) });
+        self.refused.insert(process, Refused::for_want_of_targets(now, why));
     }
 
     /// For a process that has just failed to leave.
@@ -409,27 +414,13 @@ impl Evacuation {
         else {
             return;
         };
-        if let Some(step) = deadline.step_due(now, process).filter(|_| refused.chances == 0)
-            && host.evict(process, step, &refused.why)
+        if let Some(step) = deadline.step_due(now, process)
+            && let Some(why) = refused.lasting_reason_since(deadline.next_step_at(process))
+            && host.evict(process, step, why)
         {
             deadline.on_told(now, process);
         }
         refused.again_at = refused.again_at.min(deadline.next_step_at(process));
-    }
-}
-
-impl Refused {
-    fn new(now: Instant) -> Self {
-        let (why, pause, tried) = Default::default();
-        Self { why, pause, again_at: now, tried, chances: CHANCES }
-    }
-}
-
-fn explain_refusal(why: &MoveRefusal) -> String {
-    match why {
-        // The host still has it, so the core must have seen its exit begin.
-        MoveRefusal::NoSuchProcess => "it is exiting, and its last writes wait for a reader".into(),
-        why => why.to_string(),
     }
 }
 
@@ -447,11 +438,11 @@ mod tests {
         let mut offers = BTreeSet::new();
         for _ in 0..3 {
             evacuation.survey(now, (0..6).map(|serial| (process(serial), 0)).collect());
-            while let Some((process, target)) = evacuation.next_move(|_, _| None) {
+            while let Some((process, target)) = evacuation.next_move(now, |_, _| None) {
                 offers.insert((process, target));
                 evacuation.on_ended(now, process, &MoveOutcome::Refused(MoveRefusal::OverQuota));
             }
-            now += RETRY_MAX;
+            now += super::super::refusals::RETRY_MAX;
         }
         assert_eq!(offers.len(), 6 * 3);
     }

@@ -26,6 +26,10 @@ impl Registrar {
         Self { reclaiming: Some(reentries), ..Self::default() }
     }
 
+    pub fn lasting_duty(&self) -> Duty {
+        if self.is_cordoned == Some(true) { Duty::Cordoned } else { Duty::Open }
+    }
+
     pub fn awaits_cordon(&self) -> bool {
         self.is_cordoned.is_none()
     }
@@ -50,6 +54,7 @@ impl Daemon {
     /// For an operator's `cordon` or `uncordon`.
     pub(super) fn set_cordon(&mut self, is_cordoned: bool) -> Result<Response, Refusal> {
         self.take_duty(if is_cordoned { Duty::Cordoned } else { Duty::Open }, false)?;
+        self.is_operators_drain = false;
         self.save_cordon(is_cordoned);
         Ok(Response::Drain(self.drain_report()))
     }

@@ -184,8 +184,11 @@ impl Daemon {
                 Response::Done
             }
             Request::Cordon => self.set_cordon(true)?,
-            Request::CordonForDrain => self.take_duty(Duty::Cordoned, false)?,
-            Request::Drain { close_doors } => self.take_duty(Duty::Draining, close_doors)?,
+            Request::CordonForDrain => self.drain_for_operator(Duty::Cordoned, false)?,
+            Request::Drain { close_doors } => {
+                self.drain_for_operator(Duty::Draining, close_doors)?
+            }
+            Request::ForRestart(_, step) => self.drain_for_restart(step)?,
             Request::DrainWithin { time, grace } => self.set_deadline(time, grace)?,
             Request::Uncordon => self.set_cordon(false)?,
             Request::Namesake(at) => self.on_namesake(&caller, at).map(|()| Response::Done)?,

@@ -89,7 +89,8 @@ impl Pagemap {
         if swapped.is_empty() {
             return Ok(());
         }
-        let (memory, mut dropped) = (File::open(format!("/proc/{}/mem", self.1.0))?, Ranges::default());
+        let (memory, mut dropped) =
+            (File::open(format!("/proc/{}/mem", self.1.0))?, Ranges::default());
         for start in swapped.iter().flat_map(|it| it.step_by(PAGE as usize)) {
             let is_read = memory.read_exact_at(&mut [0], start).is_ok();
             self.visit_entries(&(start..start + PAGE), |page, entry| {

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
+use driftline_codec::{New, Version};
 use driftline_core::Duty;
-use driftline_node::control::{DrainReport, Request};
+use driftline_node::control::{DrainReport, Request, RestartStep};
 
 use super::Upgrade;
 use super::daemons::Daemon;
@@ -31,11 +32,8 @@ impl Upgrade<'_> {
         nodes.sort_by_key(|it| !it.duty.is_leaving());
         let admit = |node: Daemon| {
             let name = &node.name;
-            ensure!(
-                !node.duty.is_leaving() || journal.batch.contains(name),
-                "{name} is being drained, and a restart would open it; `--skip` or uncordon it"
-            );
             let Subject { report, .. } = self.reach(name)?;
+            check_is_not_drained(name, &report, journal)?;
             self.check_doors(name, &report)?;
             Ok(Waiting { node, services: report.doors.into_iter().flatten().collect() })
         };
@@ -57,6 +55,9 @@ impl Upgrade<'_> {
         let nodes = self.await_whole()?.nodes;
         let open = nodes.iter().filter(|it| it.duty == Duty::Open).count();
         let names = choose(waiting, at_once, open)?;
+        for name in &names {
+            check_is_not_drained(name, &self.reach(name)?.report, journal)?;
+        }
         self.check_is_ours(journal)?;
         journal.batch.retain(|name| waiting.iter().any(|it| it.node.name == *name));
         journal.batch.extend(names.clone());
@@ -73,12 +74,15 @@ impl Upgrade<'_> {
         if outcome.is_err() && self.check_is_ours(journal).is_ok() {
             // A node that was not restarted is to take work again. One that cannot be asked is down.
             for node in batch {
-                let request = match node.duty {
+                let older = match node.duty {
                     Duty::Open => Request::Uncordon,
                     _ => Request::CordonForDrain,
                 };
-                let subject = self.reach(&node.name).ok().filter(|it| it.report.duty.is_leaving());
-                subject.map(|mut it| it.ask(request));
+                let request = for_restart(RestartStep::CallOff, older);
+                let is_due = |it: &Subject| {
+                    matches!(request, Request::ForRestart(..)) || it.report.duty.is_leaving()
+                };
+                self.reach(&node.name).ok().filter(is_due).map(|mut it| it.ask(request));
             }
         }
         outcome.map(|()| some_of(&Vec::from_iter(names.iter().map(String::as_str))))
@@ -94,14 +98,23 @@ impl Upgrade<'_> {
             {
                 return Ok(Err(error));
             }
+            if let Some(error) = subjects
+                .iter()
+                .find_map(|it| check_is_not_drained(&it.name, &it.report, journal).err())
+            {
+                return Ok(Err(error));
+            }
             // First for all of them, or each would send processes to the others.
             for subject in subjects.iter_mut().filter(|it| it.report.duty == Duty::Open) {
-                subject.ask(Request::CordonForDrain)?;
+                subject.ask(for_restart(RestartStep::Cordon, Request::CordonForDrain))?;
             }
             let mut waits = Vec::new();
             for subject in &mut subjects {
                 if !subject.report.duty.is_leaving() {
-                    subject.ask(Request::Drain { close_doors: false })?;
+                    subject.ask(for_restart(
+                        RestartStep::Drain,
+                        Request::Drain { close_doors: false },
+                    ))?;
                 }
                 self.check_doors(&subject.name, &subject.report)?;
                 if !subject.report.may_restart() {
@@ -131,6 +144,21 @@ impl Upgrade<'_> {
         );
         Ok(())
     }
+}
+
+/// A node of protocol 50 has only an operator's requests.
+fn for_restart(step: RestartStep, older: Request) -> Request {
+    New::if_known_to(Version::spoken()).map_or(older, |new| Request::ForRestart(new, step))
+}
+
+/// A node of protocol 50 does not know whose drain it has, so one that this upgrade has not begun counts as an operator's.
+fn check_is_not_drained(name: &str, report: &DrainReport, journal: &Journal) -> Result<()> {
+    let is_anothers = report.duty.is_leaving() && !journal.batch.iter().any(|it| it == name);
+    ensure!(
+        !report.is_operators && !is_anothers,
+        "{name} is being drained, and a restart would open it; `--skip` or uncordon it"
+    );
+    Ok(())
 }
 
 /// No two of them have doors of one service. One more node than a write needs stays open, if there is one.

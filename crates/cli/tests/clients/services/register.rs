@@ -20,6 +20,7 @@ crate::tests! {
     the_nodes_put_their_services_back_in_a_register_that_is_lost_whole,
     and_in_one_whose_disks_all_come_back_from_a_backup,
     even_if_no_node_has_run_since_before_that,
+    a_drain_waits_for_the_copies_that_a_closed_register_keeps_from_running,
 }
 
 const NODES: usize = 6;
@@ -298,6 +299,19 @@ fn and_in_one_whose_disks_all_come_back_from_a_backup() {
 
 fn even_if_no_node_has_run_since_before_that() {
     restore_every_member(|rig| rig.0.kill_all(), |story| story.restart(&Vec::from_iter(0..NODES)));
+}
+
+fn a_drain_waits_for_the_copies_that_a_closed_register_keeps_from_running() {
+    let rig = start(NODES, ArbiterKind::Etcd);
+    let mut story = Story { rig, random: StdRng::seed_from_u64(1), map: Map::new() };
+    story.command("a", "serve");
+    story.check();
+    story.rig.0.kill_all();
+    story.restart(&[0, 1, 3, 4, 5]);
+    await_roster(&story.rig, NODES - 1);
+    let drained = Machine::of(&story.rig, 0).run("drain n3 n4 n5 --timeout 20s");
+    let said = String::from_utf8_lossy(&drained.stderr);
+    assert!(!drained.status.success() && said.contains("to save the service `a`"), "{said}");
 }
 
 fn copy_tree(from: &Path, to: &Path) {
