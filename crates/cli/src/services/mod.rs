@@ -278,7 +278,6 @@ fn replicas(dir: &ClusterDir, nodes: Vec<String>, key: &Key) -> Result<Vec<(Stri
 
 type Replicas = BTreeMap<Key, Vec<(String, Replica)>>;
 
-/// With the nodes that have not answered. It fails if none has.
 /// Each service of which these nodes have a copy that nothing runs, with its node, unless another node has saved one. A
 /// node's own drain waits only for the copies that run.
 pub fn stranded_on(dir: &ClusterDir, nodes: &[String]) -> Result<Vec<(String, Key)>> {
@@ -301,6 +300,7 @@ pub fn stranded_on(dir: &ClusterDir, nodes: &[String]) -> Result<Vec<(String, Ke
     Ok(theirs.into_iter().filter(|it| !is_kept(&it.1)).map(|(node, it)| (node, it.key)).collect())
 }
 
+/// With the nodes that have not answered. It fails if none has.
 fn gather(
     dir: &ClusterDir,
     nodes: Vec<String>,
