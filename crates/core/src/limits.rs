@@ -39,6 +39,11 @@ pub struct Limits {
     pub trails: usize,
     /// So many idle and pinned shared inboxes of a node fail over at a time.
     pub failovers: usize,
+    /// With more seats than this a user's inbox is crowded, and an administrator's with 16 times as many.
+    pub crowd_seats: usize,
+    /// What an account's crowded inboxes may take of each fast tick, in looks at one seat. The default is about
+    /// a third of a core.
+    pub crowd_work: u64,
     /// A node that nobody has heard for this long is lost. All nodes of a cluster must agree on it.
     pub give_up: Duration,
 }
@@ -74,6 +79,8 @@ impl Default for Limits {
             inbox_bytes: 1 << 20,
             trails: 1 << 14,
             failovers: 512,
+            crowd_seats: 256,
+            crowd_work: 1_000_000,
             give_up: Self::GIVE_UP_DEFAULT,
         }
     }

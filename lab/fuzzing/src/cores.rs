@@ -67,6 +67,7 @@ impl Cluster {
             inbox_bytes: 1 << 10,
             trails: 0,
             failovers: 1,
+            ..Limits::default()
         };
         let limits = if cramped { tiny } else { Limits::default() };
         let (now, era) = (Time(0), Era { generation: 1, number: 0 });

@@ -20,7 +20,7 @@ impl Inboxes {
         from: Party,
         body: ToInbox,
     ) {
-        let payer = self.crowd(inbox).map(|(account, _)| account);
+        let payer = self.crowd(cx, inbox).map(|(account, _)| account);
         let message = Parked {
             node,
             from,
@@ -38,20 +38,20 @@ impl Inboxes {
     }
 
     /// The account and the number of seats of an inbox that is held here and is crowded.
-    fn crowd(&self, inbox: InboxId) -> Option<(Account, usize)> {
+    fn crowd(&self, cx: &Context, inbox: InboxId) -> Option<(Account, usize)> {
         let Ledger { account, seats, .. } = &self.holders.get(&inbox)?.ledger;
-        Throttle::is_crowded(*account, seats.len()).then_some((*account, seats.len()))
+        Throttle::is_crowded(cx, *account, seats.len()).then_some((*account, seats.len()))
     }
 
     pub(super) fn serve(&mut self, cx: &mut Context, inbox: InboxId, message: Parked) {
         // This node's own messages never wait, so they could run up a debt without end.
-        let Some((account, seats)) = self.crowd(inbox).filter(|_| message.node != cx.id) else {
+        let Some((account, seats)) = self.crowd(cx, inbox).filter(|_| message.node != cx.id) else {
             return self.route(cx, inbox, message);
         };
         let losses = |it: &Self| it.holders.get(&inbox).map(|holder| holder.ledger.losses());
         let before = losses(self);
         self.route(cx, inbox, message);
-        self.throttle.charge(cx.now, account, seats, losses(self) != before);
+        self.throttle.charge(cx, account, seats, losses(self) != before);
     }
 
     /// Hands a reference's frame to the holder, keeps it until there is one, or says where to go.
@@ -181,7 +181,7 @@ impl Inboxes {
     pub(super) fn unpark(&mut self, cx: &mut Context, inbox: InboxId) {
         // They came before any that wait in the throttle.
         let parked = self.absent.unpark(inbox);
-        let payer = self.crowd(inbox).map(|(account, _)| account);
+        let payer = self.crowd(cx, inbox).map(|(account, _)| account);
         for message in self.throttle.admit_first(cx, inbox, payer, parked) {
             self.serve(cx, inbox, message);
         }

@@ -25,12 +25,8 @@ use crate::time::Time;
 use crate::timing::FAST_TICK;
 use crate::wire::ToInbox;
 
-/// With more seats than this, an inbox is crowded.
-const SEATS_OF_A_USER: usize = 256;
-/// Users can join an administrator's FIFO too.
-const SEATS_OF_AN_ADMINISTRATOR: usize = 4096;
-/// An account's share of each fast tick, in looks at one seat. It is about a third of a core.
-const WORK_MAX: u64 = 1_000_000;
+/// Users can join an administrator's FIFO too, so that is crowded with so many times the seats of a user's.
+const SEATS_OF_AN_ADMINISTRATOR: usize = 16;
 /// What telling one seat of a loss counts for.
 const WORK_OF_A_NOTICE: u64 = 100;
 
@@ -58,9 +54,9 @@ pub(super) enum Turn {
 }
 
 impl Throttle {
-    pub fn is_crowded(account: Account, seats: usize) -> bool {
+    pub fn is_crowded(cx: &Context, account: Account, seats: usize) -> bool {
         let is_users = account != Account::UNLIMITED;
-        seats > if is_users { SEATS_OF_A_USER } else { SEATS_OF_AN_ADMINISTRATOR }
+        seats > cx.limits.crowd_seats * if is_users { 1 } else { SEATS_OF_AN_ADMINISTRATOR }
     }
 
     /// Returns the message, unless it is to wait. `payer` is set if the inbox is crowded.
@@ -122,10 +118,12 @@ impl Throttle {
         own
     }
 
-    pub fn charge(&mut self, now: Time, account: Account, seats: usize, tells_all: bool) {
+    pub fn charge(&mut self, cx: &Context, account: Account, seats: usize, tells_all: bool) {
+        let now = cx.now;
         let share = self.accounts.entry(account).or_insert_with(|| Share::new(now));
         let work = seats as u64 * if tells_all { WORK_OF_A_NOTICE } else { 1 };
-        share.paid_at = share.paid_at.max(now) + FAST_TICK.mul_f64(work as f64 / WORK_MAX as f64);
+        share.paid_at =
+            share.paid_at.max(now) + FAST_TICK.mul_f64(work as f64 / cx.limits.crowd_work as f64);
     }
 
     /// The next message whose turn has come.

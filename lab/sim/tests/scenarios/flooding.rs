@@ -15,6 +15,8 @@ const LIMITS: Limits = Limits {
     inbox_bytes: 64 << 10,
     trails: 1 << 10,
     failovers: 512,
+    crowd_seats: 256,
+    crowd_work: 1_000_000,
     give_up: Limits::GIVE_UP_DEFAULT,
 };
 const MACHINES: usize = 4;
