@@ -4,7 +4,6 @@
 //! has itself, and each byte is always either in both keepers or in the stream, which has two copies too.
 
 use bytes::Bytes;
-use driftline_codec::Since;
 use driftline_core::{CallError, CallId, Descriptor, Interest, Reply, Request};
 use driftline_node::program::Context;
 use serde::{Deserialize, Serialize};
@@ -15,7 +14,7 @@ pub(super) struct Position {
     pub has_ended: bool,
     /// It has ended for this keeper, but there may have been more.
     pub is_lost: bool,
-    /// Its status shows a loss: of a writer, or of this keeper, which was given up and reads the saved bytes first.
+    /// Its status shows a loss. A keeper that was given up sees that at once, but reads the saved bytes first.
     pub is_suspect: bool,
 }
 
@@ -46,9 +45,6 @@ pub(super) struct Source {
     /// Where another keeper has met its end.
     end_at: Option<u64>,
     was_empty: bool,
-    /// Other keepers' descriptors, handed over while this one's was suspect. Only reading shows which is sound.
-    #[serde(with = "Since::<51>")]
-    spares: Vec<Descriptor>,
 }
 
 /// The call was refused, and may succeed later.
@@ -56,8 +52,8 @@ pub(super) struct Refused;
 
 impl Source {
     pub fn new(descriptor: Option<Descriptor>, position: Position) -> Self {
-        let (reading, watching, unconfirmed, end_at, was_empty, spares) = Default::default();
-        Self { descriptor, position, reading, watching, unconfirmed, end_at, was_empty, spares }
+        let (reading, watching, unconfirmed, end_at, was_empty) = Default::default();
+        Self { descriptor, position, reading, watching, unconfirmed, end_at, was_empty }
     }
 
     pub fn pump(&mut self, cx: &mut Context, peer: Position, max: u32) {
@@ -96,7 +92,7 @@ impl Source {
         }
     }
 
-    /// If it is impaired, it goes on where another keeper stood, and takes that one's descriptor.
+    /// If it is impaired, it goes on where another keeper stood, and swaps its descriptor for that one's.
     /// Returns the new bytes, if any.
     pub fn take_over(
         &mut self,
@@ -114,23 +110,14 @@ impl Source {
             (self.reading, self.was_empty) = (None, false);
         }
         if let Some(descriptor) = descriptor {
-            self.spares.extend(descriptor.take());
-            if self.descriptor.is_none() {
-                self.go_on_with_a_spare();
-            }
+            std::mem::swap(&mut self.descriptor, descriptor);
+            self.position = Position { offset: self.position.offset, ..Position::default() };
+            (self.reading, self.watching, self.was_empty) = Default::default();
         } else if position.has_ended && position.offset == self.position.offset {
             self.end_at = Some(position.offset).filter(|_| !position.is_lost).or(self.end_at);
             self.position.is_lost &= position.is_lost;
         }
         new
-    }
-
-    fn go_on_with_a_spare(&mut self) {
-        if let Some(spare) = self.spares.pop() {
-            self.descriptor = Some(spare);
-            self.position = Position { offset: self.position.offset, ..Position::default() };
-            (self.reading, self.watching, self.was_empty) = Default::default();
-        }
     }
 
     /// Returns the new bytes, if any.
@@ -172,10 +159,6 @@ impl Source {
             self.position = Position { offset, has_ended: true, is_lost, is_suspect: false };
             (self.reading, self.watching) = (None, None);
             cx.call(Request::Close(descriptor));
-            match is_lost {
-                true => self.go_on_with_a_spare(),
-                false => self.spares.drain(..).for_each(|it| _ = cx.call(Request::Close(it))),
-            }
         }
     }
 }
@@ -205,14 +188,6 @@ mod tests {
         for (source, due) in winner.iter().zip([open_at(5, 7), open_at(4, 8)]) {
             assert!((source.descriptor, source.position) == (due.descriptor, due.position));
         }
-    }
-
-    #[test]
-    fn a_descriptor_that_is_only_suspect_is_read_before_the_one_handed_over() {
-        let mut winner = open_at(4, 8);
-        winner.position.is_suspect = true;
-        assert_eq!(hand_over(&open_at(4, 7), &mut winner), "");
-        assert_eq!((winner.descriptor, winner.spares), (Some(Descriptor(8)), vec![Descriptor(7)]));
     }
 
     #[test]
