@@ -145,20 +145,11 @@ fn so_is_a_directory_that_has_more_than_the_recipe_names_in_it() {
 }
 
 #[test]
-fn a_new_directory_stays_if_another_recipe_has_written_there_or_may_be_about_to() {
+fn a_new_directory_stays_if_another_recipe_has_written_there() {
     let rig = Rig::new();
     let ended =
         lose_recipe_that_makes(&rig, "mkdir out; : >out/own", "", || rig.write("out/other", ""));
     assert_eq!(ended.expect(0, &[]), "kept\nagain\n");
-
-    let rig = Rig::new();
-    let other = Job::start(&mut rig.command("exec -- cat"));
-    rig.stage("cat");
-    assert_eq!(
-        lose_recipe_that_makes(&rig, "mkdir out", "", || {}).expect(0, &[]),
-        "kept\nagain\n"
-    );
-    other.finish().expect(0, &[]);
 }
 
 #[test]

@@ -19,7 +19,7 @@ use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use super::aside::{report, set_aside};
 use super::foreground::Foreground;
-use super::lost_run::{LostRun, Presence};
+use super::lost_run::LostRun;
 use super::targets::{Make, Targets, locate};
 use super::words;
 use crate::output;
@@ -42,7 +42,6 @@ pub struct Fragments {
     /// As make has named it. Without that, a dry run of `make` is asked.
     target: Option<PathBuf>,
     was_target_absent: bool,
-    presence: Presence,
     make: Option<Make>,
 }
 
@@ -85,7 +84,6 @@ impl Fragments {
             is_partial: false,
             was_target_absent: target.as_ref().is_some_and(|it| it.symlink_metadata().is_err()),
             target,
-            presence: Presence::new(),
             make: Make::find(),
         }
     }
@@ -167,7 +165,6 @@ impl Fragments {
             was_target_absent: self.was_target_absent,
             written: BTreeSet::from_iter(self.written.keys().map(PathBuf::as_path)),
             is_partial: self.is_partial,
-            is_alone: self.presence.is_alone(),
         };
         run.clear(fresh_metadata)
     }

@@ -1,9 +1,8 @@
 //! Clearing away what a lost run of a recipe has begun. Other recipes of the same build may use the directories that it names.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, Metadata};
+use std::fs::{self, Metadata};
 use std::io;
-use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use walkdir::{DirEntry, WalkDir};
@@ -20,30 +19,6 @@ pub struct LostRun<'a> {
     pub written: BTreeSet<&'a Path>,
     /// It may have written others too.
     pub is_partial: bool,
-    /// No other recipe runs in its working directory.
-    pub is_alone: bool,
-}
-
-/// Shows the recipes of one working directory to each other. A directory cannot be locked for writing, so this hinders nobody.
-pub struct Presence(Option<File>);
-
-impl Presence {
-    pub fn new() -> Self {
-        Self(File::open(".").ok().filter(|it| lock(it, libc::F_OFD_SETLK, libc::F_RDLCK).is_some()))
-    }
-
-    pub fn is_alone(&self) -> bool {
-        self.0.as_ref().and_then(|it| lock(it, libc::F_OFD_GETLK, libc::F_WRLCK))
-            == Some(libc::F_UNLCK)
-    }
-}
-
-/// Returns the kind of lock that the kernel leaves in its answer.
-fn lock(file: &File, command: i32, kind: i32) -> Option<i32> {
-    let mut it = libc::flock { l_type: kind as i16, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
-    // SAFETY: both commands take that structure.
-    (unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut it) } == 0)
-        .then_some(it.l_type.into())
 }
 
 impl LostRun<'_> {
@@ -96,7 +71,7 @@ impl LostRun<'_> {
             return Err(format!("not all is known of what it wrote in {}", directory.display()));
         }
         let holds_named = named.iter().any(|it| *it != directory && it.starts_with(directory));
-        if !unheard.is_empty() || own.is_empty() && (holds_named || !self.is_alone) {
+        if !unheard.is_empty() || own.is_empty() && holds_named {
             return Ok(false);
         }
         // A recipe that works in there after all then fails. It would write on unawares in a directory that was renamed.
