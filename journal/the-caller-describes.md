@@ -53,7 +53,7 @@ A file system that is mounted later, below a declared path, keeps its own flags.
 
 A mount point below a declared path that only one side has is masked. Each side tells from its own table which mounts were made on demand: those in an `autofs` directory, and an NFS mount inside another of the same server.
 To open each point on the node, and see whether a mount appears, would be exact, but would mount every home that a login machine has, at each start.
-A node's own mounts below an equal path count as declared, or a container with a driver's libraries could run nothing. Where both sides have a mount, the operator's word stands.
+A node's own mounts below an equal path count as declared, or a container with a driver's libraries could run nothing. Where both sides have a mount, the operator's word stands, unless both are of a kind that no two kernels can share.
 
 ### Protocol 50
 
@@ -76,6 +76,7 @@ Against the new design it found two faults.
 
 - To deny `statfs` stopped every move by CRIU, which asks it of each process's root. CRIU was first told from a program by its process group, and then by its low pid, but a dump has neither. It is known by its file.
 - Without a description the mask first had no `/var/run`. By reading, the C library's call to `nscd` would then have failed every lookup of a user.
+- A stdin in a mount that no node has was first refused, though the caller can serve it.
 
 ## Costs
 

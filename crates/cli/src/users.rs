@@ -40,7 +40,7 @@ pub struct Options {
     quota_program_memory: Option<ByteSize>,
     /// What each such program may have in a temporary directory of its own, which is memory [default:
     /// --quota-program-memory, or else a quarter of the machine's]
-    #[arg(long, env = "DRIFTLINE_QUOTA_TMP", value_name = "SIZE", value_parser = memory_limit)]
+    #[arg(long, env = "DRIFTLINE_QUOTA_TMP", value_name = "SIZE", value_parser = temporary)]
     quota_tmp: Option<ByteSize>,
     /// Such programs cannot fork once a user's have this many processes and threads between them
     #[arg(long, env = "DRIFTLINE_QUOTA_TASKS", default_value_t = Quota::DEFAULT.tasks, value_name = "N")]
@@ -98,6 +98,12 @@ pub fn memory_limit(text: &str) -> Result<ByteSize, String> {
         }
         _ => text.parse(),
     }
+}
+
+/// To a tmpfs, zero would mean no limit.
+fn temporary(text: &str) -> Result<ByteSize, String> {
+    let too_small = || "the least is 1MiB, since the node has files of its own there".to_owned();
+    Some(memory_limit(text)?).filter(|it| it.as_u64() >= bytesize::MIB).ok_or_else(too_small)
 }
 
 fn memory(text: &str) -> Result<ByteSize, String> {

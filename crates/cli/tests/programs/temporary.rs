@@ -206,6 +206,32 @@ fn a_private_directory_is_held_to_its_quota() {
 }
 
 #[test]
+fn that_quota_holds_for_empty_files_too_and_cannot_be_nothing() {
+    let rig = Rig::with(|it| it.command("up --detach --nodes 2 --users everyone --quota-tmp 1MiB"));
+    let (run, line) = (driftline_as_nobody(&rig), "touch /tmp/file{1..2000}; rm /tmp/file*");
+    ends(&rig, &format!("{run} run --tmp=own '{line}'"), 0, &["No space left"]);
+    rig.fails("up --detach --quota-tmp 0B", 2, &["--quota-tmp", "the least is 1MiB"]);
+}
+
+/// Expected to fail: the private directory's path takes 46 of the name's 107 bytes, where `/tmp` takes 4.
+#[test]
+#[should_panic(expected = "path too long")]
+fn a_socket_may_have_as_long_a_name_there_as_in_tmp() {
+    let bind =
+        r#"import os, socket; socket.socket(1).bind(os.environ[\"D\"] + \"/\" + 70 * \"s\")"#;
+    let script = format!(r#"hidden 'D=$D python3 -c "{bind}" && rm $D/s*'"#);
+    ends(&with_local_tmp(), &script, 0, &[]);
+}
+
+/// Expected to fail: no call tells a lock from a private file.
+#[test]
+#[should_panic(expected = "it has the lock too")]
+fn a_lock_at_a_name_that_a_program_works_out_excludes_its_caller() {
+    let script = "mkdir /tmp/$NAME; hidden 'mkdir $D/$NAME && echo it has the lock too; true'";
+    assert_eq!(ends(&with_local_tmp(), script, 0, &[]), "");
+}
+
+#[test]
 fn a_command_inside_a_stage_can_use_that_ones_directory_only_by_its_streams() {
     let rig = with_local_tmp();
     let fan = r#"seq 3 | xargs -P3 -I{} sh -c 'driftline run "echo {}" >$(mktemp)'; cat $D/* | sort; rm $D/*"#;

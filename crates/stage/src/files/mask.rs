@@ -27,6 +27,7 @@ use crate::{Denials, Directory, Plan};
 pub(crate) struct Mask {
     log: File,
     read_bytes: u64,
+    sight: Sight,
 }
 
 struct Region {
@@ -53,33 +54,32 @@ impl Mask {
         user: &User,
     ) -> io::Result<Option<Self>> {
         // The paths come from the caller's word, and a mask has no modes that would stop anybody on the way.
-        let is_closed = |path: &Path| {
-            let mut described = plan.callers_directories.iter();
-            described.any(|(way, it)| way == path && !it.grants(libc::X_OK))
-        };
         let find = |(path, access): (PathBuf, _)| {
-            let mut ways = path.ancestors().skip(1);
-            ways.all(|it| sight.access(it) != Access::Masked || !is_closed(it)).then_some(())?;
             let original = user.with_file_rights(|| mounts::find(&path)).ok()?;
             let is_directory = FileType::from_raw_mode(fstat(&original).ok()?.st_mode).is_dir();
             let kind = if is_directory { libc::S_IFDIR } else { libc::S_IFREG };
             Some(Region { path, access, original, kind })
         };
-        let regions = Vec::from_iter(sight.regions().into_iter().filter_map(find));
+        let found = sight.regions().into_iter().filter_map(find);
+        let (shut_off, regions): (Vec<_>, Vec<_>) =
+            found.partition(|it| is_shut_off(&it.path, sight, plan));
         if regions.is_empty() {
             return Ok(None);
         }
         if !cell.has_namespaces() {
             return Err(io::Error::other(explain(io::ErrorKind::PermissionDenied.into())));
         }
-        let log = Self::cover(&regions, sight, plan, cell, user);
+        let is_hidden = |it: &Region| sight.is_displaced(&it.path);
+        let hides_declared = !shut_off.is_empty() || regions.iter().any(is_hidden);
+        let log = Self::cover(&regions, hides_declared, sight, plan, cell, user);
         let log = log.map_err(|error| io::Error::other(explain(error)))?;
-        Ok(log.map(|log| Self { log, read_bytes: 0 }))
+        Ok(log.map(|log| Self { log, read_bytes: 0, sight: sight.clone() }))
     }
 
     /// Returns the log, if there is a server to write it.
     fn cover(
         regions: &[Region],
+        hides_declared: bool,
         sight: &Sight,
         plan: &Plan,
         cell: &mut Cell,
@@ -114,8 +114,7 @@ impl Mask {
             cell.fork_first_helper(kept, serve)?;
         }
         // Whoever chooses where a path leads, or hides a part of `/etc`, could mislead a set-user-ID program.
-        let is_reshaped = outlines.iter().any(|it| it.1.has_callers_link())
-            || regions.iter().any(|it| sight.is_displaced(&it.path));
+        let is_reshaped = hides_declared || outlines.iter().any(|it| it.1.has_callers_link());
         // What follows waits for the server, and must fail if that dies.
         drop(outlines);
         for (region, tree) in regions.iter().zip(&trees) {
@@ -128,6 +127,10 @@ impl Mask {
             mounts::restrict(&mounts::find("/".as_ref())?, libc::MOUNT_ATTR_NOSUID)?;
         }
         Ok(is_served.then_some(log))
+    }
+
+    pub fn hides(&self, path: &Path) -> bool {
+        self.sight.access(path) == Access::Masked
     }
 
     /// What the program has been denied since the last call.
@@ -143,6 +146,14 @@ impl Mask {
         self.read_bytes += (bytes.len() - unread.len()) as u64;
         Ok(denials)
     }
+}
+
+/// Whether the caller may not enter a masked directory above the path.
+fn is_shut_off(path: &Path, sight: &Sight, plan: &Plan) -> bool {
+    let closed = plan.callers_directories.iter().filter(|it| !it.1.grants(libc::X_OK));
+    let mut above =
+        closed.map(|it| Path::new(&it.0)).filter(|it| path.starts_with(it) && *it != path);
+    above.any(|it| sight.access(it) == Access::Masked)
 }
 
 /// The directories and links that the caller has described in a masked directory, and the ways to the regions below it.

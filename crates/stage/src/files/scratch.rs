@@ -18,6 +18,9 @@ use crate::{Paths, Plan, Tmpdir};
 /// A move reads every file, even if it is then refused, and that must not show in their times.
 const FLAGS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV).union(MountFlags::NOATIME);
 
+/// What the kernel reckons for each name, and since Linux 6.6 for as much of extended attributes.
+const INODE_BYTES: u64 = 1 << 10;
+
 pub(crate) struct Scratch {
     /// The path is the same on every node. Outside a stage it is empty.
     path: PathBuf,
@@ -64,7 +67,8 @@ impl Scratch {
     fn furnish(&self, user: &User) -> io::Result<()> {
         make_mount_point(&self.path)?;
         let size = user.warrant.temporary_bytes_max()?;
-        let options = std::ffi::CString::new(format!("mode=755,size={size}"))?;
+        let inodes = size / INODE_BYTES;
+        let options = std::ffi::CString::new(format!("mode=755,size={size},nr_inodes={inodes}"))?;
         mount("tmpfs", &self.path, "tmpfs", FLAGS, &*options)?;
         let (uid, gid) = user.ids();
         for directory in [self.tmpdir(), self.nameless()] {

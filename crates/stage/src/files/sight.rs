@@ -9,7 +9,7 @@ use crate::protocol::description::conventional_end;
 use crate::{Paths, Plan, Tmpdir, View};
 
 /// A program finds its machine's kernel and devices there, and no user's files.
-const MACHINES: [&str; 3] = ["/proc", "/sys", "/dev"];
+pub(crate) const MACHINES: [&str; 3] = ["/proc", "/sys", "/dev"];
 /// These tell a machine's name and those of its neighbours. Every container has mounts of its own there, as a stage does.
 const NETWORK_FILES: [&str; 3] = ["/etc/hosts", "/etc/hostname", "/etc/resolv.conf"];
 
@@ -110,14 +110,16 @@ impl Sight {
         self.borders().any(|it| self.is_foreign_scratch(it))
     }
 
-    /// Whether the path is declared, but lies in a mount that only one side has.
+    /// Whether the path is declared, but lies in a mount that only one side has, or in one of each side's own.
     pub fn is_displaced(&self, path: &Path) -> bool {
         let Some(top) = self.paths.common_top(path) else { return false };
         let is_machines = MACHINES.iter().chain(&NETWORK_FILES).any(|it| path.starts_with(it));
         // With an equal copy, or with all that it has, the operator has declared the node's own mounts too.
         let is_in_share = self.paths.is_shared(top) && top.parent().is_some();
         let differs = self.callers.has_mount_unlike(&self.nodes, top, path)
-            || is_in_share && self.nodes.has_mount_unlike(&self.callers, top, path);
+            || is_in_share
+                && (self.nodes.has_mount_unlike(&self.callers, top, path)
+                    || self.nodes.has_own_disk_like(&self.callers, top, path));
         differs
             && !is_machines
             && !self.is_callers(path)

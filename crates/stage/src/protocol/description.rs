@@ -14,6 +14,7 @@ use rustix::fs::{FileType, lgetxattr, lstat};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::files::sight::MACHINES;
 use crate::{Directory, FileAttributes, View};
 
 /// The extended attribute by which a mask passes its description on to a command inside its stage. That
@@ -221,7 +222,8 @@ impl<'a> Describer<'a> {
                 && let Some(directory) = Directory::at(&path)
                 && self.take_room(ENTRY_BYTES + 2 * path.as_os_str().len())
             {
-                let names = names_in(&path).filter(|it| self.take_room(NAME_BYTES * it.len()));
+                let names = directory.grants(libc::X_OK).then(|| names_in(&path)).flatten();
+                let names = names.filter(|it| self.take_room(NAME_BYTES * it.len()));
                 self.description.names.extend(names.map(|it| (path.clone().into(), it)));
                 self.directories.insert(path.into(), directory);
             }
@@ -234,7 +236,7 @@ impl<'a> Describer<'a> {
         let has_mount = |top: &PathBuf| {
             top.parent().is_some() && self.view.lasting_mounts(top, path).next().is_some()
         };
-        top.is_none_or(has_mount)
+        top.is_none_or(has_mount) && !MACHINES.iter().any(|it| path.starts_with(it))
     }
 
     fn take_room(&mut self, bytes: usize) -> bool {

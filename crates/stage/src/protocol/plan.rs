@@ -376,7 +376,7 @@ impl Plan {
         paths.is_shared(directory) || self.anchor(paths).is_some()
     }
 
-    /// The paths at which it may open the very files that its caller has.
+    /// The paths at which nothing can stand in for its caller's files.
     pub(crate) fn own_files(&self) -> impl Iterator<Item = &Path> {
         let tmpdir = match &self.tmpdir {
             Tmpdir::Own | Tmpdir::AllOwn => None,
@@ -386,8 +386,7 @@ impl Plan {
             | Tmpdir::NewIfHere(it)
             | Tmpdir::CallersOrNone(it) => Some(it),
         };
-        let files = self.callers_files.iter().chain(self.stdin_file.iter().map(|it| &it.path));
-        files.chain(tmpdir).chain([&self.directory]).map(Path::new)
+        self.callers_files.iter().chain(tmpdir).chain([&self.directory]).map(Path::new)
     }
 
     /// Checks a plan that has come from a client, and adds the preloaded library.

@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::fanotify::unescape;
 
+/// With any other kind on either side, the operator's word stands.
+const UNSHAREABLE: [&[u8]; 6] = [b"tmpfs", b"overlay", b"ext4", b"xfs", b"btrfs", b"zfs"];
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct View {
     kernel: String,
@@ -21,7 +24,10 @@ pub struct View {
     /// The points of the mounts that a machine makes when they are first used, and so may lack.
     #[serde(with = "Since::<51>")]
     on_demand: BTreeSet<OsString>,
-    /// The directories in which it makes those.
+    /// The points of the file systems that no two kernels can mount.
+    #[serde(with = "Since::<51>")]
+    unshareable: BTreeSet<OsString>,
+    /// The directories in which it makes mounts on demand.
     #[serde(skip)]
     automounters: BTreeSet<PathBuf>,
     /// What a warden has mounted for this process.
@@ -87,6 +93,7 @@ impl View {
                 if parent.is_some_and(|it| mount.is_on_demand_in(it)) {
                     view.on_demand.insert(point().into());
                 }
+                view.unshareable.extend(UNSHAREABLE.contains(&mount.kind).then(|| point().into()));
                 view.automounters.extend((mount.kind == b"autofs").then(point));
                 view.masks.extend((mount.kind == b"fuse" && mount.source == b"none").then(point));
                 parents.push(Some(mount));
@@ -123,6 +130,14 @@ impl View {
     pub(crate) fn has_mount_unlike(&self, other: &Self, top: &Path, path: &Path) -> bool {
         let would_make = |it: &Path| it.parent().is_some_and(|it| other.automounters.contains(it));
         self.lasting_mounts(top, path).any(|it| !other.has_mount_at(it) && !would_make(it))
+    }
+
+    /// Whether that way leads into a file system that each of the two has for itself. One of them could serve the other's
+    /// only by a mount of another kind.
+    pub(crate) fn has_own_disk_like(&self, other: &Self, top: &Path, path: &Path) -> bool {
+        let is_own =
+            |it: &Path| [self, other].iter().all(|view| view.unshareable.contains(it.as_os_str()));
+        path.ancestors().take_while(|it| *it != top).any(is_own)
     }
 
     /// For a path without symbolic links.

@@ -88,7 +88,10 @@ impl Warden {
         let (user, directory) = (self.user.clone(), plan.directory.clone());
         let (attributes, closed) = (plan.attributes.clone(), plan.closed.clone());
         let is_here = |it: &StdinFile| {
-            self.paths.is_shared(it.path.as_ref()) || plan.anchor(&self.paths).is_some()
+            // To try a masked file would fail the line, which the caller can serve instead.
+            let is_masked = self.mask.as_ref().is_some_and(|mask| mask.hides(it.path.as_ref()));
+            !is_masked
+                && (self.paths.is_shared(it.path.as_ref()) || plan.anchor(&self.paths).is_some())
         };
         let is_served = plan.served_file().is_some();
         let file = plan.stdin_file.clone().filter(|it| !is_served || is_here(it));

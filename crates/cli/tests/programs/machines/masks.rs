@@ -143,12 +143,21 @@ fn a_mount_that_only_one_side_has_below_a_declared_path_is_masked() {
         |it| format!("mkdir -p {it}; mount -t tmpfs -o mode=777 none {it}; echo one >{it}/file");
     machines.on("c", &format!("mkdir /srv/same/ours; {}", mount("/srv/shared/theirs")));
     machines.script(&["/srv/shared/ours", "/srv/same/ours"].map(mount).join("\n")).expect(0, &[]);
-    for path in ["/srv/shared/ours", "/srv/same/ours", "/srv/shared/theirs"] {
+    machines.on("c", &mount("/srv/shared/each"));
+    machines.script(&mount("/srv/shared/each")).expect(0, &[]);
+    for path in ["/srv/shared/ours", "/srv/same/ours", "/srv/shared/theirs", "/srv/shared/each"] {
         machines.hidden("true", path, "ls $P; true", 125, &format!("could not use {path}"));
     }
     let named =
         "run 'cat ours/file >ours/copy'; run cat <ours/copy; run 'ls theirs'; cd ours; run ls";
     assert_eq!(machines.script(named).expect(0, &[]), "one\ncopy\nfile\n");
+}
+
+#[test]
+fn stdin_is_served_from_a_mount_that_no_node_has() {
+    let script = "mkdir own; export -f run
+        unshare -m bash -ec 'mount -t tmpfs none own; echo one >own/file; run cat <own/file'";
+    assert_eq!(with_stages_on("c").script(script).expect(0, &[]), "one\n");
 }
 
 /// With a link of its own making, a caller could choose the loader of `su`.
