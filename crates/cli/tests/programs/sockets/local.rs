@@ -6,12 +6,12 @@ use std::process::Command;
 use super::differences::listen;
 use crate::{Job, Rig, eventually};
 
-/// The second node has a network of its own, and a directory `own` too.
+/// The second node has a network of its own, and a directory `own` too. That is scratch, or a mask would refuse the move first.
 const CLUSTER: &str = r#"
 set -e
 mkdir own; "$0" certs --out pki arbiter here there
 keys() { echo --cacert pki/ca.pem --cert "pki/$1.pem" --key "pki/$1.key"; }
-node() { echo node --name "$1" --listen "$2:7400" --arbiter 10.9.0.1:7401 --allow-root --shared-paths "$PWD" "$(keys "$1")"; }
+node() { echo node --name "$1" --listen "$2:7400" --arbiter 10.9.0.1:7401 --allow-root --shared-paths "$PWD" --scratch-paths "$PWD/own" "$(keys "$1")"; }
 ip link add near type veth peer name far; ip address add 10.9.0.1/24 dev near; ip link set near up
 [ -z "$1" ] || nft "add table ip own; add chain ip own out { type nat hook output priority 0; }; add rule ip own out $1"
 exec </dev/null >log 2>&1
