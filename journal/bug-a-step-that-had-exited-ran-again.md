@@ -15,3 +15,6 @@ A handler is known by its arguments, which are a number and the very frame that 
 A handler's call that has returned needs no rule: either the step makes another, so that nothing final has happened yet, or the step ends, and its journal with it.
 
 To compare frames with the installed handlers was not built: a handler can be wrapped, or replace itself. A handler that has deleted or rebound those arguments is not recognised.
+
+**Later.** A review of the journal listed that gap, and `del signum, frame` is a common idiom. An installed handler whose code deletes or rebinds an argument is now known by that code, through methods and partials (the case `forgetful` of the test).
+My first try knew every installed handler so, and the test showed that this pins a step which calls the same function itself. Only a handler that both forgets its arguments and replaces itself is missed.

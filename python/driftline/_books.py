@@ -21,6 +21,7 @@ _CALLS_MAX = 2048
 _RETRY_MICROS = 2_000
 _CLOSED = failed(Cause.BAD_DESCRIPTOR, "the endpoint is closed")
 _CANCELLED = failed(Cause.CANCELLED, "the call was cancelled")
+_SHUT = failed(Cause.BROKEN_PIPE, "the endpoint is shut down for writing")
 
 
 def _marking(kind: Kind) -> tuple[int, ...]:
@@ -42,6 +43,11 @@ class Job:
         self.is_withdrawn = False
         self.woken = threading.Lock()
         self.woken.acquire()
+
+    @property
+    def is_awaited(self) -> bool:
+        """A job with no action is the library's own."""
+        return self.action is not None and self.reply is None
 
     def finish(self, reply):
         if self.reply is None:
@@ -459,6 +465,19 @@ class Lane:
         output.job.finish(reply)
         self._advance()
 
+    def break_writes_off(self) -> None:
+        """Before a shutdown, which fails the writes that other threads are blocked in, as a socket's does."""
+        for outputs in self._refused, self._queue, self._waiting:
+            for output in [it for it in outputs if it.kind == Kind.WRITE and it.job.is_awaited]:
+                outputs.remove(output)
+                self.books.cancel(output.alarm)
+                output.job.finish(_SHUT)
+        for output in self._flying.values():
+            if output.is_awaited_write:
+                output.overdue = _SHUT
+                self.books.cancel(output.call)
+        self._advance()
+
     def close(self, job):
         if self._mourners is not None:
             return self._mourners.append((job, DONE))
@@ -620,7 +639,7 @@ class Lane:
         if output.kind == Kind.DUPLICATE:
             self.is_spoiled |= bool(reply.cause)
             self.discard(reply)
-        elif reply.cause in NO_ROOM and is_patient and self._mourners is None:
+        elif reply.cause in NO_ROOM and is_patient and self._mourners is None and not output.overdue:
             output.chains = False
             self._refused.append(output)
         elif output.kind == Kind.CLOSE:
@@ -642,7 +661,7 @@ class Lane:
 
     def _conclude(self, output, reply):
         self.books.cancel(output.alarm)
-        output.job.finish(output.overdue if output.overdue and reply.cause == Cause.CANCELLED else reply)
+        output.job.finish(output.overdue if output.overdue and reply.cause in (Cause.CANCELLED, *NO_ROOM) else reply)
         if output.is_ahead:
             self._count(output, -1)
             if reply.cause == Cause.UNKNOWN or (reply.cause and not self.failure):

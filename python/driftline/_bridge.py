@@ -128,6 +128,8 @@ class Bridge(Proxy):
         #: Those that have shut each direction down. The last one to do so ends it.
         self._shut = {socket.SHUT_RD: set(), socket.SHUT_WR: set()}
         self.children = Children()
+        #: A `Detached` for each stream that has given the descriptor to the program.
+        self.detached = []
         #: How many bytes have been put into the socket pair for the program, and taken from it.
         self._fed = self._taken = 0
         #: What has been read from the stream, and has not fitted into the socket pair yet.
@@ -617,10 +619,11 @@ class Bridge(Proxy):
         super()._close_outer()
 
     def _may_end(self):
-        """Whether nobody has the outer end, and it is known how the children that wrote to it have fared."""
+        """Whether nobody has the outer end, and it is known how those who wrote to it have fared."""
         if not self._has_hung_up():
             return False
-        have_failed = self.children.have_failed()
+        verdicts = [self.children.have_failed(), *(it.has_failed(self._is_leaving) for it in self.detached)]
+        have_failed = any(verdicts) or (None if None in verdicts else False)
         self._pump.set_timer(self._turn_again, time.monotonic() + _CHILD_SECONDS if have_failed is None else None)
         self._lane.is_spoiled |= bool(have_failed)
         return have_failed is not None

@@ -5,16 +5,25 @@ end until their statuses are known. They are only looked at here, and left for t
 """
 
 import contextlib
+import fcntl
 import functools
 import os
 import signal
 import stat
+import struct
 import subprocess
-import time
 import weakref
+from collections.abc import Callable
+from typing import Any
 
-#: How long whoever has reaped a child gets to tell its `Popen`. That takes it for a success too, if nobody does.
-_REAPED_SECONDS = 2
+from . import _endings
+
+#: The status of a child that was reaped, and of which nobody can tell any more. It counts as a failure.
+_UNKNOWN = 256
+_LOOK = os.WEXITED | os.WNOHANG | os.WNOWAIT
+#: The mask and the exit code of a `struct pidfd_info`.
+_INFO = struct.Struct("Q52xi")
+_PIDFD_GET_INFO, _PIDFD_INFO_EXIT = 0xC040FF0B, 8
 
 #: How a shell reports that a signal has killed a command.
 _SIGNALLED = range(128 + 1, 128 + signal.NSIG)
@@ -33,13 +42,17 @@ def watch(session):
     start = subprocess.Popen._execute_child
 
     @functools.wraps(start)
-    def execute_child(child, *arguments):
+    def execute_child(process, *arguments):
         # The program may have given an iterator, which can be gone through only once.
         passed = tuple(arguments[_PASSED] or ())
+        child = None
         if sockets := _sockets([arguments[_OUTPUT], *passed]):
+            child = Child(process)
             for it in _sessions.copy():
                 it.tell_of_child(child, sockets)
-        return start(child, *arguments[:_PASSED], passed, *arguments[_PASSED + 1 :])
+        start(process, *arguments[:_PASSED], passed, *arguments[_PASSED + 1 :])
+        if child:
+            child.on_started()
 
     if getattr(start, "__code__", None) is not execute_child.__code__:
         subprocess.Popen._execute_child = execute_child
@@ -54,35 +67,89 @@ def _sockets(descriptors):
     return [it for it in found if stat.S_ISSOCK(it.st_mode)]
 
 
+class Child:
+    _pidfd: int | None = None
+
+    def __init__(self, process: subprocess.Popen) -> None:
+        self.process = process
+        #: Asyncio reaps its children on another thread, and tells their `Popen` only when its loop runs.
+        self._is_asyncios = _endings.is_starting_a_child_of_asyncio()
+
+    def on_started(self) -> None:
+        with contextlib.suppress(OSError, AttributeError):
+            self._pidfd = os.pidfd_open(self.process.pid)
+
+    def __del__(self, close: Callable[[int], None] = os.close) -> None:
+        if self._pidfd is not None:
+            close(self._pidfd)
+
+    def is_seen(self) -> bool:
+        """Whether the program has its status, from the `Popen` or from a wait of its own."""
+        return self.process.returncode is not None or (not _are_children_ignored() and self._is_reaped_by_hand())
+
+    def has_succeeded(self) -> bool:
+        return self.process.pid is not None and self.status() == 0
+
+    def status(self) -> int | None:
+        """As `Popen.returncode`, or `_UNKNOWN`. `None` while it may yet become known."""
+        process = self.process
+        if process.pid is None:
+            return 0
+        if process.returncode is None:
+            with contextlib.suppress(ChildProcessError):
+                if not (ended := os.waitid(os.P_PID, process.pid, _LOOK)):
+                    return None
+                return ended.si_status if ended.si_code == os.CLD_EXITED else -ended.si_status
+        if (status := self._kept_status()) is not None:
+            return status
+        # A `Popen` that finds its child gone makes up a status of zero.
+        if _are_children_ignored() or self._is_reaped_by_hand():
+            return _UNKNOWN
+        return process.returncode
+
+    def _is_reaped_by_hand(self) -> bool:
+        process: Any = self.process
+        if process.pid is None or self._is_asyncios:
+            return False
+        with contextlib.suppress(ChildProcessError):
+            os.waitid(os.P_PID, process.pid, _LOOK)
+            return False
+        return not process._waitpid_lock.locked() and process.returncode is None
+
+    def _kept_status(self) -> int | None:
+        """From Linux 6.15 on, a pidfd has it after the child was reaped."""
+        if self._pidfd is not None:
+            with contextlib.suppress(OSError):
+                known, status = _INFO.unpack(fcntl.ioctl(self._pidfd, _PIDFD_GET_INFO, _INFO.pack(_PIDFD_INFO_EXIT, 0)))
+                return os.waitstatus_to_exitcode(status) if known & _PIDFD_INFO_EXIT else None
+        return None
+
+
+def _are_children_ignored() -> bool:
+    return signal.getsignal(signal.SIGCHLD) == signal.SIG_IGN
+
+
 class Children:
     def __init__(self):
-        #: Each `Popen`, and since when its child has been missing.
-        self._missing_since = {}
+        self._all = []
 
     def add(self, child):
         self.forget_those_seen()
-        self._missing_since[child] = None
+        self._all.append(child)
 
     def forget_those_seen(self):
         """A program that knows how a child has ended, and goes on with the output, has dealt with that."""
-        self._missing_since = {it: since for it, since in self._missing_since.items() if it.returncode is None}
+        self._all = [it for it in self._all if not it.is_seen() and not it.has_succeeded()]
 
     def excuse(self):
         """For an explicit close, which accepts the statuses that the program has seen. A signal's is never one of those."""
-        for child in [it for it in self._missing_since if (it.returncode or 0) > 0 and it.returncode not in _SIGNALLED]:
-            del self._missing_since[child]
+        self._all = [it for it in self._all if not it.is_seen() or _is_a_signals(it.status())]
 
     def have_failed(self):
         """`None` until that is known."""
-        statuses = [self._status(child) for child in self._missing_since]
+        statuses = [child.status() for child in self._all]
         return any(statuses) or (None if None in statuses else False)
 
-    def _status(self, child):
-        if child.returncode is not None or child.pid is None:
-            return child.returncode or 0
-        try:
-            ended = os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-            return ended and ended.si_status
-        except ChildProcessError:
-            since = self._missing_since[child] = self._missing_since[child] or time.monotonic()
-            return 0 if time.monotonic() - since > _REAPED_SECONDS else None
+
+def _is_a_signals(status: int | None) -> bool:
+    return status is None or status < 0 or status in _SIGNALLED

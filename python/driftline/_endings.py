@@ -26,6 +26,8 @@ _WITH_EXCEPT_START, _RERAISE, _POP_EXCEPT = map(dis.opmap.get, ("WITH_EXCEPT_STA
 _INNER = ("buffer", "raw", "fileobj", "_fp")
 _WRAPPING_MAX = 8
 _CONTEXTS_MAX = 100
+#: How long a thread that has dropped an endpoint gets to show that it is failing.
+DROP_SECONDS = 0.2
 _POOL_JOB = "concurrent.futures.thread", "run"
 _CHILD_MAIN = "multiprocessing.process", "_bootstrap"
 _STREAM_WRITES = ("asyncio.streams", "write"), ("asyncio.streams", "writelines")
@@ -130,6 +132,23 @@ def drop(born_in, is_lost=False):
     fate = this_thread.fate
     is_lost = is_lost or fate.has_failed or _is_ending_a_handler()
     return Drop(thread, fate, is_main, time.monotonic(), sites, handled(), born_in, is_lost)
+
+
+def detachment(born_in: tuple | None) -> Drop:
+    """Stands for the drop of a descriptor that is being detached, which may come at any later line of the caller."""
+    taker = next((it for it in _frames() if it.f_globals.get("__package__") != __package__ and _place(it)[0] != "ssl"), None)
+    now = drop(born_in)
+    return now._replace(sites=now.sites | {(taker and taker.f_code, None)}, born_in=handled())
+
+
+def is_in_the_pump() -> bool:
+    return bool(_pump._current and _pump._current.is_here())
+
+
+def has_left_a_thread() -> bool:
+    """At the exit: whether the interpreter has stopped waiting for a thread, as it does at Ctrl-C."""
+    ours = threading.current_thread(), threading.main_thread()
+    return any(not it.daemon and it not in ours for it in threading.enumerate())
 
 
 def work_in_hand():
@@ -339,6 +358,10 @@ def is_ending_a_with():
 def is_closing_a_transport():
     """Whether a `close` comes from asyncio, which also makes one by itself when a server's handler has failed."""
     return any(_place(frame) == ("asyncio.selector_events", "_call_connection_lost") for frame in _frames())
+
+
+def is_starting_a_child_of_asyncio() -> bool:
+    return any(_place(frame) == ("asyncio.unix_events", "_start") for frame in _frames())
 
 
 def is_sending_a_rest():

@@ -10,13 +10,14 @@ taken is returned through such a call.
 import io
 import itertools
 import math
+import os
 from collections.abc import Iterable
 from socket import SHUT_RD, SHUT_RDWR, SHUT_WR
 from sys import is_finalizing
 from threading import get_ident
 from typing import NamedTuple
 
-from . import _children, _endings, _wire
+from . import _children, _closings, _endings, _forks, _wire
 from ._errors import EXPIRED, FINAL, HOLDS_BYTES, NO_ROOM, Cause, cause_of, failure
 from ._socketlike import SocketLike, StreamLike, check_flags
 from ._text import Text, has_unread
@@ -88,6 +89,8 @@ class Endpoint:
     _entered_by = None
     #: A `close` is to accept the statuses of the children that have written to it. The end of a `with` does not.
     _may_have_children = False
+    #: For a connection that nothing has been done with since it was accepted: how often the process had forked then.
+    _unused_since = None
 
     def __init__(self, session, descriptor, is_given=(True,)):
         self._session, self._descriptor = session, descriptor
@@ -118,7 +121,7 @@ class Endpoint:
         return self._timeout != 0
 
     def setblocking(self, blocking):
-        self._timeout = None if blocking else 0.0
+        self.settimeout(None if blocking else 0.0)
 
     def dup(self):
         """Another sharer of the same stream or listener."""
@@ -128,7 +131,8 @@ class Endpoint:
         """Returns once all that was written, and the close, are saved."""
         if self.closed or self._session.is_leaving:
             return
-        if _endings.is_leaving_a_with(self._born_in) or (self._has_asyncio_failed() and _endings.is_closing_a_transport()):
+        has_failed = _endings.is_leaving_a_with(self._born_in) or self._is_left_to_a_fork()
+        if has_failed or (self._has_asyncio_failed() and _endings.is_closing_a_transport()):
             self.abort()
         elif _endings.is_finalizing():
             self._drop()
@@ -165,7 +169,7 @@ class Endpoint:
             raise
 
     def __reduce_ex__(self, _protocol):
-        local = "_session", "_born_in", "_work", "_asyncio_writer", "_entered_by", "_texts"
+        local = "_session", "_born_in", "_work", "_asyncio_writer", "_entered_by", "_texts", "_unused_since"
         kept = {name: it for name, it in vars(self).items() if name not in local}
         return _restored, (type(self),), kept
 
@@ -177,6 +181,7 @@ class Endpoint:
             raise failure(Cause.BAD_DESCRIPTOR, "the endpoint is closed")
         if session not in (None, self._session):
             raise failure(Cause.BAD_DESCRIPTOR, "the endpoint is another Node's")
+        self._unused_since = None
         return self._descriptor
 
     def _to_pass(self, session, _timeout, _stand_ins):
@@ -185,6 +190,10 @@ class Endpoint:
     def _identity(self):
         """For a job that ends its reading."""
         return self._number(), self._sharer, dict(self._taken), self._has_unread()
+
+    def _is_left_to_a_fork(self) -> bool:
+        """A forking server closes its copy of a connection before the child has found that it cannot use it."""
+        return self._unused_since not in (None, _forks.count) and not self._session.gone
 
     def _has_unread(self):
         return False
@@ -200,7 +209,8 @@ class Endpoint:
         """It stays usable, as the collector may finalize it before the file that has yet to flush to it."""
         if not self.closed:
             work = self._work
-            self._session.drop(self._identity(), self._born_in, bool(work and (work.has_failed or work.was_cancelled)))
+            is_lost = self._is_left_to_a_fork() or bool(work and (work.has_failed or work.was_cancelled))
+            self._session.drop(self._identity(), self._born_in, is_lost)
 
     def _note_work(self):
         self._work = None if self._session.epilogue else _endings.work_in_hand()
@@ -283,7 +293,7 @@ class Listener(Endpoint, SocketLike):
 
     def accept(self):
         """As a socket's: a stream, and an address, which is always empty."""
-        return self._take(_ACCEPT, lambda _, streams: (streams[0]._as_private(), ""), (_wire.timeout(self._timeout),))
+        return self._take(_ACCEPT, lambda _, streams: (streams[0]._as_accepted(), ""), (_wire.timeout(self._timeout),))
 
 
 class Stream(Endpoint, StreamLike, io.BufferedIOBase):
@@ -318,6 +328,10 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         self._is_shared = False
         return self
 
+    def _as_accepted(self) -> "Stream":
+        self._unused_since = _forks.count
+        return self._as_private()
+
     def as_listener(self):
         """For a listener that was passed or inherited."""
         is_given = [False]
@@ -325,6 +339,13 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         self._descriptor = None; is_given[0] = True; return listener  # fmt: skip
 
     # As a socket.
+
+    def settimeout(self, seconds: float | None) -> None:
+        """As a socket's. Zero makes its `fileno()` non-blocking too."""
+        was_blocking = self.getblocking()
+        super().settimeout(seconds)
+        if self._fileno is not None and not self.closed and self.getblocking() != was_blocking:
+            os.set_blocking(self._fileno, self.getblocking())
 
     def fileno(self):
         """A socket of the kernel that leads to this stream, for `select`, asyncio, ssl and subprocess.
@@ -341,7 +362,11 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
             arguments = self._number(), self._sharer, unread.bridged, self._taken[_READ], self._is_shared
             _children.watch(self._session)
             self._may_have_children = True
-            self._fileno = self._session.run("bridge", *arguments).numbers[0]
+            descriptor = self._session.run("bridge", *arguments).numbers[0]
+            if not self.getblocking():
+                os.set_blocking(descriptor, False)
+            self._fileno = descriptor
+        _closings.watch_transports()
         return -1 if self.closed else self._fileno
 
     def dup(self):
@@ -364,11 +389,11 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
 
     def detach(self):
         """Gives `fileno()` to the caller. The stream ends when that descriptor is closed."""
-        self.fileno()
+        detached = _closings.Detached(self.fileno(), self._born_in)
         self.flush()
-        _, (detached,), _ = self._session.run("detach", self._number(), self._sharer)
+        _, (descriptor,), _ = self._session.run("detach", self._number(), self._sharer, detached)
         self._descriptor = None
-        return detached
+        return descriptor
 
     def recv(self, size, flags=0):
         """Up to `size` bytes. The rest of a longer message waits for the next read."""

@@ -6,15 +6,14 @@ import itertools
 import socket
 import time
 
-from . import _endings, _wire
+from . import _endings, _forks, _wire
 from ._books import Books, Job, Output
 from ._bridge import Acceptor, Bridge
+from ._closings import Detached
 from ._errors import Cause
 from ._wire import DONE, Kind, Reply
 
 _PARTS_MAX = 256
-#: How long a thread that has dropped an endpoint gets to show that it is failing.
-_DROP_SECONDS = 0.2
 _STOPPED = "the node has stopped, or has ended this process"
 _CLOSED = _wire.failed(Cause.CANCELLED, "the endpoint is closed")
 
@@ -39,6 +38,7 @@ class Link:
         self.dropped = {}
         #: Nothing is closed from now on, since the program may yet turn out to have failed.
         self.is_leaving = False
+        self.attempts_of_forks = _forks.Attempts()
 
     def begin(self, job, caller):
         """`caller` is as `_endings.caller` gives it."""
@@ -104,11 +104,14 @@ class Link:
 
     def do_write(self, job, descriptor, numbers, is_ahead, data):
         lane = self.books.lane(descriptor)
+        # A program that writes on has dealt with its children's failures.
+        self.attempts_of_forks.take(descriptor)
         if isinstance(lane.proxy, Bridge):
             lane.proxy.children.forget_those_seen()
         lane.send(Output(job, Kind.WRITE, numbers, data, is_ahead))
 
     def do_write_now(self, job, descriptor, data, is_whole):
+        self.attempts_of_forks.take(descriptor)
         job.finish(self._proxy(descriptor).write_now(data, is_whole))
 
     def do_flush(self, job, descriptor):
@@ -120,11 +123,14 @@ class Link:
     def do_stop_writing(self, job, descriptor, sharer):
         lane = self.books.lane(descriptor)
         lane.fifo = None
+        lane.is_spoiled |= self.attempts_of_forks.take(descriptor)
         if lane.proxy:
             if lane.proxy.shut_down(sharer, socket.SHUT_WR):
+                lane.break_writes_off()
                 lane.proxy.outer.shutdown(socket.SHUT_WR)
             job.finish(DONE)
         else:
+            lane.break_writes_off()
             lane.send(Output(job, Kind.SHUTDOWN, (1,)))
 
     def do_stop_reading(self, job, endpoint):
@@ -147,6 +153,7 @@ class Link:
 
     def do_close(self, job, endpoint, waits):
         lane, sharer = self.books.lane(endpoint[0]), endpoint[1]
+        lane.is_spoiled |= self.attempts_of_forks.take(endpoint[0])
         self._forsake(endpoint)
         if self.is_leaving:
             return job.finish(DONE)
@@ -159,6 +166,7 @@ class Link:
 
     def do_abort(self, job, endpoint):
         lane = self.books.lane(endpoint[0])
+        self.attempts_of_forks.take(endpoint[0])
         if self._forsake(endpoint, has_failed=True) and not self.is_leaving:
             if lane.proxy.writes(endpoint[1]):
                 lane.lose_one_sharer()
@@ -202,8 +210,9 @@ class Link:
             Acceptor(self._pump, self._flush, lane, count).start()
         job.finish(Reply(Kind.DONE, (lane.proxy.outer.fileno(),)))
 
-    def do_detach(self, job, descriptor, sharer):
+    def do_detach(self, job: Job, descriptor: int, sharer: int, detached: Detached) -> None:
         bridge = self._proxy(descriptor)
+        bridge.detached.append(detached)
         outer = bridge.outer.dup() if bridge.sharers - {sharer} else bridge.outer
         bridge.sharers.discard(sharer)
         job.finish(Reply(Kind.DONE, (outer.detach(),)))
@@ -224,6 +233,7 @@ class Link:
 
     def do_settle(self, job, descriptor):
         lane = self.books.lane(descriptor)
+        lane.is_spoiled |= self.attempts_of_forks.take(descriptor)
         if lane.proxy:
             lane.proxy.on_exit()
         lane.settle(job)
@@ -272,7 +282,7 @@ class Link:
         """An exception that unwinds a stack drops endpoints too, so a drop alone is no sign of success."""
         now = time.monotonic()
         for key, (endpoint, drop) in list(self.dropped.items()):
-            is_overdue = now >= drop.time + _DROP_SECONDS and (caller or not drop.is_main)
+            is_overdue = now >= drop.time + _endings.DROP_SECONDS and (caller or not drop.is_main)
             if drop.is_lost or self.books.gone:
                 del self.dropped[key]
                 self.do_abort(Job(None, ()), endpoint)
@@ -283,7 +293,7 @@ class Link:
                 self.do_close(Job(None, ()), endpoint, True)
         # Another thread may never call again, and no exit comes at its end.
         is_waiting = not self.is_leaving and any(not drop.is_main for _, drop in self.dropped.values())
-        self._pump.set_timer(self._close_dropped, now + _DROP_SECONDS / 2 if is_waiting else None)
+        self._pump.set_timer(self._close_dropped, now + _endings.DROP_SECONDS / 2 if is_waiting else None)
         self._pump.soon(self._flush)
 
     def _on_ready(self):

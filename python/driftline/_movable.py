@@ -6,18 +6,21 @@ the move commits only once it is back where it was.
 """
 
 import contextlib
+import dis
+import functools
 import gc
 import inspect
 import io
 import os
 import pickle
+import signal
 import sys
 import threading
 import types
 import weakref
 import zlib
 
-from . import _endings, _wire
+from . import _endings, _stdio, _wire
 from ._books import Job
 from ._endpoints import Endpoint
 from ._errors import Cause, failure
@@ -213,6 +216,7 @@ class _MovableSession(Session):
         #: How many descriptors it had yet to take from its parent then.
         self._inherited_then = 0
         self._directory_then, self._umask_then = None, []
+        self._stdio = _stdio.Stdio()
         #: The step's jobs so far: each one's fingerprint, and its reply or else the job.
         self._journal, self._journal_bytes = [], 0
         #: What is left of the journal that it arrived with, last first.
@@ -221,7 +225,10 @@ class _MovableSession(Session):
 
     def restore(self, program_class):
         state = self._run_aside("expect", Kind.RESTORE).data
-        books, dropped, self._saved, self._inherited_then, journal, idle, self._directory_then, self._umask_then = pickle.loads(state)
+        books, dropped, self._saved, self._inherited_then, journal, idle, *surroundings = pickle.loads(state)
+        self._directory_then, self._umask_then, *had_input = surroundings
+        if any(had_input):
+            _stdio.sever_input()
         self._replay = journal[::-1]
         drop = _endings.drop(_endings.handled())
         dropped = [(endpoint, drop._replace(is_lost=is_lost)) for endpoint, is_lost in dropped]
@@ -256,6 +263,7 @@ class _MovableSession(Session):
         self._umask_then = _wire.umask()
         with contextlib.suppress(OSError):
             self._directory_then = os.getcwd()
+        self._stdio.before_step()
         # The step has succeeded, so what it dropped is to be closed.
         if caller := self._caller():
             self._pump.post(self._link.begin, Job("nothing", ()), caller)
@@ -321,8 +329,9 @@ class _MovableSession(Session):
             problem = _CUT_IN
         # The target would never hear of an endpoint that the collector has yet to find.
         gc.collect()
-        problem = problem or _unfinished_archive() or _flush_files()
-        program = self._saved, self._inherited_then, list(self._journal), idle, self._directory_then, self._umask_then
+        problem = problem or _unfinished_archive() or _flush_files() or self._stdio.obstacle()
+        surroundings = self._directory_then, self._umask_then, _stdio.has_input()
+        program = self._saved, self._inherited_then, list(self._journal), idle, *surroundings
         self._hold("save", freeze, program, problem)
 
     def _hold(self, action, *arguments):
@@ -348,11 +357,27 @@ class _MovableSession(Session):
 def _is_in_a_handler() -> bool:
     """Whether this thread is in a signal handler or a finalizer that has cut into the program."""
     frame = sys._getframe()
+    # Its arguments tell a handler from a plain call of the same function, unless it does away with them.
+    handlers = filter(None, (_code_of(signal.getsignal(it)) for it in signal.valid_signals()))
+    codes = {weakref.finalize.__call__.__code__, *filter(_changes_its_arguments, handlers)}
     while frame and frame.f_code is not run.__code__:
-        if frame.f_code is weakref.finalize.__call__.__code__ or _has_interrupted_its_caller(frame):
+        if frame.f_code in codes or _has_interrupted_its_caller(frame):
             return True
         frame = frame.f_back
     return _endings.caller() is None
+
+
+def _code_of(handler: object) -> types.CodeType | None:
+    while isinstance(handler, functools.partial):
+        handler = handler.func
+    return getattr(handler, "__code__", None) or getattr(type(handler).__call__, "__code__", None)
+
+
+def _changes_its_arguments(code: types.CodeType) -> bool:
+    names, more, _ = inspect.getargs(code)
+    changes = (it.argval for it in dis.get_instructions(code) if it.opname.startswith(("STORE_FAST", "DELETE_FAST")))
+    # From Python 3.13, one instruction can have two names.
+    return any({*names, more}.intersection(it if isinstance(it, tuple) else (it,)) for it in changes)
 
 
 def _has_interrupted_its_caller(frame: types.FrameType) -> bool:

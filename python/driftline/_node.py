@@ -234,7 +234,7 @@ class Node:
             _connected.discard(self)
             (_epilogue.exit_if_successful if has_raised else _epilogue.exit_at_the_end)(libc, descriptor)
 
-        if _endings.has_crashed() or self._session.gone:
+        if _endings.has_crashed() or _endings.has_left_a_thread() or self._session.gone:
             return self.abort()
         # What lies in a cycle has been dropped, and is to be judged as that.
         gc.collect()

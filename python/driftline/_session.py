@@ -14,6 +14,8 @@ from ._link import Link
 from ._wire import Kind
 
 _FORKED = "this process is a fork of the one that joined the node"
+#: The jobs by which a program would serve a stream. Each begins with its descriptor.
+_USES = ("take", "write", "write_now", "bridge")
 
 
 def as_it_is(reply):
@@ -122,6 +124,8 @@ class Session:
     def _await(self, job, shape=as_it_is, is_posted=False):
         # The pump's thread does not outlive a fork, or the start of the interpreter's end.
         if self._pump.is_absent or sys.is_finalizing():
+            if self._pump.is_absent and job.action in _USES:
+                self._link.attempts_of_forks.note(job.arguments[0])
             job.finish(_wire.failed(Cause.DISCONNECTED, self.gone or "this process is exiting"))
             return shape(job.reply)
         try:

@@ -11,7 +11,8 @@ class SocketLike:
     family, type, proto = socket.AF_UNIX, socket.SOCK_STREAM, 0
 
     def getsockname(self):
-        self._number()  # It fails once closed.
+        if self.closed:
+            self._number()  # It fails.
         return ""
 
     getpeername = getsockname

@@ -25,6 +25,10 @@ class Signalled(driftline.Movable):
         self.peer.send(b"?")
         self.peer.recv(1)
 
+    def forget_and_ask(self, number, frame) -> None:
+        del number, frame
+        self.ask()
+
     def step(self, node: driftline.Node) -> bool:
         if self.is_done:
             self.ask()
@@ -33,6 +37,7 @@ class Signalled(driftline.Movable):
         with open(sys.argv[1], "a") as ledger:
             ledger.write("done\n")
         handlers = {"lambda": lambda *_: self.ask(), "method": self.ask, "partial": functools.partial(Signalled.ask, self)}
+        handlers["forgetful"] = self.forget_and_ask
         if sys.argv[2] in handlers:
             signal.signal(signal.SIGURG, handlers[sys.argv[2]])
             signal.raise_signal(signal.SIGURG)

@@ -55,6 +55,13 @@ def in_a_child(work):
     child = multiprocessing.get_context("fork").Process(target=main)
     child.start()
     child.join()
+def in_a_fork(work):
+    if not os.fork():
+        with contextlib.suppress(OSError): work()
+        os._exit(0)
+    os.wait()
+def detached():
+    return socket.socket(fileno=out().detach())
 def linger():
     os.read(0, 1)
     os._exit(0)
@@ -228,6 +235,18 @@ CLEAN = {
         gc.disable(); cycle = [out()]; cycle[0].write(b'all'); cycle.append(cycle)
         kept = [cycle]; del cycle
         in_a_thread(work); linger()""",
+    "a detached socket's with": "with detached() as s: s.send(b'all')\nlinger()",
+    "a detached socket's close in a handler": """
+        s = detached()
+        try: 1 / 0
+        except ZeroDivisionError: s.send(b'all'); s.close(); linger()""",
+    "a detached file's with": "with open(out().detach(), 'wb') as f: f.write(b'all')\nlinger()",
+    "a detached file's with, and the end": "with open(out().detach(), 'wb') as f: f.write(b'all')",
+    "a detached file in a pool's job": "in_a_pool(lambda: open(out().detach(), 'wb').write(b'all')); linger()",
+    "a close after a wait by hand": """
+        s = out(); child = subprocess.Popen('printf all', shell=True, stdout=s); os.wait(); s.close(); linger()""",
+    "a fork that leaves the stream alone": "s = out(); s.write(b'all'); in_a_fork(os.getpid); s.close()",
+    "a write after a fork's has failed": "s = out(); in_a_fork(lambda: s.write(b'none')); s.write(b'all')",
     "a movable program's drop": """
         class Program(driftline.Movable):
             def __init__(self, node): node.open(name, 'w').write(b'all')
@@ -307,6 +326,38 @@ LOST = {
         async def produce(): s = half(); await asyncio.sleep(60)
         async def main(): asyncio.create_task(produce()); await asyncio.sleep(0); 1 / 0
         asyncio.run(main())""",
+    "a detached socket's with": "with contextlib.suppress(Exception), detached() as s: s.send(b'half'); 1 / 0\nlinger()",
+    "a detached file's with": """
+        late.append(lambda: time.sleep(0.5))
+        with open(out().detach(), 'wb') as f: f.write(b'half'); 1 / 0""",
+    "a detached file's with in a thread": """
+        def work():
+            with open(out().detach(), 'wb') as f: f.write(b'half'); 1 / 0
+        in_a_thread(work); linger()""",
+    "a killed child of asyncio, whose loop is busy": """
+        async def main():
+            with out() as s: await asyncio.create_subprocess_shell('printf half; sleep 0.2; kill -9 $$', stdout=s)
+            time.sleep(3)
+        asyncio.run(main())""",
+    "a killed child, while SIGCHLD is ignored": """
+        signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+        with out() as s: subprocess.run('printf half; kill -9 $$', shell=True, stdout=s)
+        linger()""",
+    "a failed child that is reaped by hand": """
+        with out() as s: child = subprocess.Popen('printf half; exit 1', shell=True, stdout=s); os.wait()
+        linger()""",
+    "a fork's write": "s = half(); in_a_fork(lambda: s.write(b'rest')); s.close(); linger()",
+    "a fork's write, and the exit": "s = half(); in_a_fork(lambda: s.write(b'rest'))",
+    "a transport's abort": """
+        async def main():
+            transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, sock=half())
+            transport.abort(); await asyncio.sleep(0.1)
+        asyncio.run(main())""",
+    "Ctrl-C while the interpreter waits for a thread": """
+        def work():
+            while threading.main_thread().is_alive(): time.sleep(0.01)
+            while True: signal.pthread_kill(threading.main_thread().ident, signal.SIGINT); time.sleep(60)
+        s = half(); threading.Thread(target=work).start()""",
     "a movable program's step": """
         class Program(driftline.Movable):
             def __init__(self, node): pass
@@ -551,6 +602,29 @@ class Endings(unittest.TestCase):
             server.stdout.readline()
             connection = self.node.connect(self.id())
         self.assertEqual(self.drain(connection), (b"", driftline.WriterLost))
+
+    def test_a_connection_that_is_left_to_a_fork_is_reset(self) -> None:
+        program = """
+            listener = node.listen(name); print(flush=True)
+            connection, _ = listener.accept(); connection.getpeername()
+            if not os.fork(): linger()
+            connection.close(); linger()"""
+        with self.start(program, self.id(), stdout=subprocess.PIPE) as server:
+            server.stdout.readline()
+            self.assertEqual(self.drain(self.node.connect(self.id())), (b"", driftline.WriterLost))
+
+    @unittest.expectedFailure
+    def test_so_is_a_pipe_that_is_closed_before_a_fork_writes_to_it(self) -> None:
+        program = """
+            s = half()
+            if not os.fork(): os.read(0, 1); s.write(b'rest')
+            s.close(); linger()"""
+        self.assertEqual(self.outcome(self.id(), program), (b"half", driftline.WriterLost))
+
+    @unittest.expectedFailure
+    def test_a_caught_exception_that_has_closed_a_file_on_a_detached_descriptor_loses_its_stream(self) -> None:
+        program = "with contextlib.suppress(Exception), open(half().detach(), 'wb'): 1 / 0\nlinger()"
+        self.assertEqual(self.outcome(self.id(), program), (b"half", driftline.WriterLost))
 
     @unittest.expectedFailure
     def test_fileno_takes_no_connection_from_other_sharers(self):

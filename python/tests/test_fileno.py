@@ -640,6 +640,36 @@ class Fileno(unittest.TestCase):
             self.assertTrue(client.makefile("rb").read() == DATA)
         echoed.result()
 
+    def test_an_exception_that_ends_the_with_of_a_tls_socket_loses_its_stream(self) -> None:
+        (near, far), (context, _, name) = self.connected(), test_ssl.testing_context()
+        with contextlib.suppress(KeyError), context.wrap_socket(near, server_hostname=name, do_handshake_on_connect=False):
+            raise KeyError
+        self.assertRaises(driftline.WriterLost, far.read)
+
+    def test_the_descriptor_blocks_only_if_the_stream_does(self) -> None:
+        early, late = self.near.socketpair()
+        early.setblocking(False)
+        late.fileno()
+        late.settimeout(0)
+        self.assertEqual([os.get_blocking(it.fileno()) for it in (early, late.dup(), late)], [False] * 3)
+        late.setblocking(True)
+        self.assertTrue(os.get_blocking(late.fileno()))
+
+    def test_a_shutdown_wakes_the_threads_that_are_blocked_in_writes(self) -> None:
+        for has_fileno in False, True:
+            far, near = self.connected()
+            if has_fileno:
+                near.fileno()
+            near.sendall(bytes(4 << 20))
+            writes = [self.pool.submit(near.sendall, DATA) for _ in range(2)]
+            lane = near._session._link.books.lanes[near._descriptor]
+            while not (lane._flying and lane._queue):
+                time.sleep(0.01)
+            self.pool.submit(near.shutdown, socket.SHUT_RDWR).result(30)
+            for write in writes:
+                self.assertIsInstance(write.exception(30), BrokenPipeError)
+            self.assertEqual(len(far.read()), 4 << 20)
+
     def test_asyncio_serves_and_connects_with_and_without_tls(self):
         client_context, server_context, name = test_ssl.testing_context()
 

@@ -128,6 +128,8 @@ pub(crate) fn umask() -> Option<u16> {
 fn handed_over() -> Option<UnixStream> {
     let node: i32 = env::var(STARTED_VARIABLE).ok()?.parse().ok()?;
     let input = io::stdin();
+    // A socket without a peer has the pid 0, which is no `Pid`.
+    rustix::net::getpeername(&input).ok()?;
     socket_peercred(&input).ok().filter(|peer| peer.pid.as_raw_pid() == node)?;
     let socket = input.as_fd().try_clone_to_owned().ok()?;
     rustix::stdio::dup2_stdin(File::open("/dev/null").ok()?).ok()?;

@@ -20,6 +20,7 @@ crate::tests! {
     each_byte_of_a_fifo_goes_to_one_reader,
     calls_that_run_out_of_time_have_no_effect,
     a_write_runs_out_of_time_behind_writes_ahead,
+    a_half_close_wakes_a_blocked_writer,
     one_wait_covers_many_endpoints,
     mistakes_get_the_errors_of_posix,
     a_door_leads_to_a_tcp_server,
@@ -181,6 +182,22 @@ fn a_write_runs_out_of_time_behind_writes_ahead() {
     near.send(b"in time").unwrap();
     drop(near);
     assert!(reader.join().unwrap() == [&all[..], b"in time"].concat());
+}
+
+fn a_half_close_wakes_a_blocked_writer() {
+    let rig = Rig::start();
+    let [(node, near), (_, far)] = rig.connected(0, 1, Framing::Bytes);
+    let all = pattern(DATA_BYTES_MAX);
+    near.send(&all).unwrap();
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| near.send(&all));
+        node.sleep(Duration::from_millis(500)).unwrap();
+        near.half_close(Direction::Write).unwrap();
+        // The latter is for a thread that began only after the half close.
+        let refusal = cause(writer.join().unwrap());
+        assert!(matches!(refusal, Cause::BrokenPipe | Cause::BadDescriptor), "{refusal:?}");
+    });
+    assert!(rest(&far) == all);
 }
 
 fn one_wait_covers_many_endpoints() {

@@ -21,7 +21,7 @@ use tokio::runtime::Builder;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::rig::{PATIENCE, Rig, cause, eventually, role};
+use crate::rig::{PATIENCE, Rig, cause, eventually, role, should_panic};
 
 crate::tests! {
     joining_a_paused_node_fails_in_time,
@@ -36,6 +36,7 @@ crate::tests! {
     an_error_is_a_loss_once_closes_are_required,
     an_error_is_a_loss_unless_drops_are_to_close,
     what_only_reads_is_closed_by_a_drop,
+    known_issue_so_is_a_reading_end_that_was_passed,
     so_is_a_socket_whose_writing_was_closed,
     what_was_given_to_a_refused_spawn_is_lost,
     an_abort_or_a_spawn_that_is_cut_short_is_no_clean_close,
@@ -272,6 +273,20 @@ fn what_only_reads_is_closed_by_a_drop() {
         let refusal = eventually("a refusal", || writer.send(b"!").err());
         assert_eq!(refusal.cause(), Cause::BrokenPipe);
     }
+}
+
+fn known_issue_so_is_a_reading_end_that_was_passed() {
+    should_panic("it was lost", || {
+        let rig = Rig::start();
+        let node = driftline_client::Node::connect_at(rig.socket(0)).unwrap();
+        let (reader, writer) = node.pipe().unwrap();
+        let (sender, receiver) = node.socket_pair(Framing::Messages).unwrap();
+        sender.send_with(b"!", &[reader.as_ref()]).unwrap();
+        reader.close().unwrap();
+        drop(receiver.receive(1).unwrap());
+        let refusal = eventually("a refusal", || writer.send(b"!").err());
+        assert_eq!(refusal.cause(), Cause::BrokenPipe, "it was lost");
+    });
 }
 
 fn so_is_a_socket_whose_writing_was_closed() {

@@ -33,6 +33,7 @@ mod rolling;
 mod salvaging;
 mod security;
 mod services;
+mod stdio;
 
 use libtest_mimic::{Arguments, Trial};
 
@@ -93,6 +94,7 @@ fn main() -> std::io::Result<()> {
         declaring::TESTS,
         moves::TESTS,
         python::TESTS,
+        stdio::TESTS,
         security::certificates::TESTS,
         security::confinement::TESTS,
         security::passes::TESTS,

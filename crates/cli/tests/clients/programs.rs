@@ -20,6 +20,7 @@ pub fn run(role: &str) -> io::Result<()> {
         "strict" => driftline_client::run::<Strict>(),
         "latecomer" => driftline_client::run::<Latecomer>(),
         "settler" => driftline_client::run::<Settler>(),
+        "parrot" => driftline_client::run::<crate::stdio::Parrot>(),
         "forgetful" => forgetful(),
         "preoccupied" => preoccupied(),
         "by name" => {

@@ -53,7 +53,7 @@ fn package() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../python")
 }
 
-fn python(script: &str) -> Command {
+pub fn python(script: &str) -> Command {
     let mut command = Command::new("python3");
     command.arg(package().join(script)).env("PYTHONPATH", &*INSTALLED);
     command
@@ -196,7 +196,7 @@ fn a_step_that_has_exited_is_not_run_again() {
 
 fn nor_is_one_in_whose_end_a_handler_makes_a_call() {
     let rig = Rig::start();
-    for kind in ["lambda", "method", "partial", "__del__", "finalize"] {
+    for kind in ["lambda", "method", "partial", "forgetful", "__del__", "finalize"] {
         let (node, ledger) = (rig.node(0), rig.0.dir().join(kind));
         let (mut ours, theirs) = node.socket_pair(Framing::Bytes).unwrap();
         let mut program = python("tests/signalled.py");

@@ -92,6 +92,7 @@ impl Stream {
             return self.endpoint.session.stop_reading(self.endpoint.descriptor).await;
         }
         self.saved().await?;
+        self.endpoint.session.with(|books| books.break_writes_off(self.endpoint.descriptor));
         let numbers = [self.endpoint.descriptor, direction as u64];
         self.endpoint.session.call(Kind::Shutdown, &numbers, &[]).await?;
         self.endpoint.on_output_closed();

@@ -181,6 +181,8 @@ struct Lane {
     parting: bool,
     /// Its reading is being shut down, so no read may begin.
     is_stopping: bool,
+    /// Its writing is being shut down, which is why a write is cancelled.
+    is_shut: bool,
     /// This node has been told that its writes ahead are its last.
     #[serde(skip)]
     is_close_announced: bool,
@@ -331,6 +333,16 @@ impl Books {
     pub fn refuse_reads(&mut self, descriptor: u64) {
         self.lane(descriptor).is_stopping = true;
         self.cancel_slot(descriptor, Slot::Read);
+    }
+
+    /// Before a shutdown, which fails the writes that other threads are blocked in, as a socket's does.
+    pub fn break_writes_off(&mut self, descriptor: u64) {
+        for (&call, purpose) in &self.pending {
+            if matches!(purpose, &Purpose::Caller { writes, .. } if writes == Some(descriptor)) {
+                self.lanes.entry(descriptor).or_default().is_shut = true;
+                self.outgoing.push(Kind::Cancel, &[call], &[]);
+            }
+        }
     }
 
     pub fn allow_reads(&mut self, descriptor: u64) {
@@ -624,7 +636,17 @@ impl Books {
 
     fn route(&mut self, call: u64, result: Result<Reply>) {
         match self.pending.remove(&call) {
-            Some(Purpose::Caller { .. }) => drop(self.replies.insert(call, result)),
+            Some(Purpose::Caller { writes, .. }) => {
+                let is_shut =
+                    writes.and_then(|it| self.lanes.get(&it)).is_some_and(|it| it.is_shut);
+                let result = result.map_err(|error| match error.cause() {
+                    Cause::Cancelled if is_shut => {
+                        Error::new(Cause::BrokenPipe, "the endpoint is shut down for writing")
+                    }
+                    _ => error,
+                });
+                self.replies.insert(call, result);
+            }
             Some(Purpose::Slot(descriptor, slot)) => {
                 let Some(lane) = self.lanes.get_mut(&descriptor) else {
                     return self.discard(result, untaken(slot == Slot::Accept));

@@ -6,6 +6,7 @@
 mod books;
 mod drive;
 mod failing;
+mod input;
 mod journal;
 mod link;
 mod moving;

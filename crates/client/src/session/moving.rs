@@ -18,7 +18,7 @@ use super::books::Books;
 use super::journal::{Journal, Turn};
 use super::link::{Stage, State};
 use super::surroundings::Surroundings;
-use super::{Mode, Session};
+use super::{Mode, Session, input};
 use crate::{Error, Result};
 
 /// An error is the reason for refusing the move.
@@ -65,6 +65,7 @@ impl Session {
             (Books, Journal, bool, Surroundings),
             _,
         ) = postcard::take_from_bytes(state).map_err(other_version)?;
+        surroundings.replace_input()?;
         if started {
             SURROUNDINGS.set(surroundings.clone());
             surroundings.enter()?;
@@ -99,6 +100,7 @@ impl Session {
 
     pub fn between_steps(&self) {
         SURROUNDINGS.set(Surroundings::current());
+        input::watch();
         let inherited = self.inherited.load(Ordering::Relaxed);
         self.link.lock().journal.iter_mut().for_each(|journal| journal.begin_step(inherited));
         self.heed_move();
@@ -172,9 +174,10 @@ impl Session {
     pub fn restore_books(&self, state: &Bytes) -> Result<Bytes> {
         let mut ours = self.link.lock();
         ours.stage = Stage::Held;
-        let ((books, surroundings), program) =
+        let ((books, surroundings), program): ((_, Surroundings), _) =
             postcard::take_from_bytes(state).map_err(other_version)?;
-        Surroundings::enter(surroundings)?;
+        surroundings.replace_input()?;
+        surroundings.enter()?;
         ours.books = books;
         self.inherited.store(0, Ordering::Relaxed);
         Ok(state.slice_ref(program))
@@ -226,6 +229,7 @@ impl Session {
             } else if state.books.has_callers() {
                 return Err("one of its tasks is still waiting in a call".into());
             }
+            input::check()?;
             let ours = postcard::to_stdvec(&(&state.books, Surroundings::current()))
                 .map_err(|error| error.to_string())?;
             within([ours.into(), program], bytes_max)
@@ -240,6 +244,7 @@ impl Session {
         let state = self.link.lock();
         let journal = state.journal.as_ref().ok_or("it is not movable")?;
         journal.check_size()?;
+        input::check()?;
         let ours = postcard::to_stdvec(&(
             &state.books,
             journal,

@@ -8,18 +8,30 @@ use driftline_local::Cause;
 use rustix::fs::Mode;
 use serde::{Deserialize, Serialize};
 
+use super::input;
 use crate::{Error, Result};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Surroundings {
     directory: Option<Vec<u8>>,
     umask: Option<u32>,
+    has_input: bool,
 }
 
 impl Surroundings {
     pub fn current() -> Self {
         let directory = env::current_dir().ok().map(|it| it.into_os_string().into_vec());
-        Self { directory, umask: crate::greeting::umask().map(u32::from) }
+        Self {
+            directory,
+            umask: crate::greeting::umask().map(u32::from),
+            has_input: input::exists(),
+        }
+    }
+
+    pub fn replace_input(&self) -> Result<()> {
+        let failed =
+            |error| Error::new(Cause::Invalid, format!("cannot replace its stdin: {error}"));
+        if self.has_input { input::sever().map_err(failed) } else { Ok(()) }
     }
 
     pub fn enter(self) -> Result<()> {
