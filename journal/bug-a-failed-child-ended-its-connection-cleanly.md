@@ -52,3 +52,5 @@ The test that held a failed child's end to be the kernel's is replaced by the fi
 
 **Cost.** In a server the start of each program and each failing exit wait for the warden, and so does each new thread or process on a node that is not root.
 On one that is, each exit in a server or in a stage with carried connections waits for one FUSE request, and a failing one for a listing of sockets. That was not measured.
+
+**Later.** The gap before a crash has been [narrowed to half a second](bug-a-later-failure-reset-a-closed-answer.md).

@@ -42,3 +42,6 @@ so every write of many programs to their connections would wait for the warden. 
 
 An independent test moved a stage to a node with another network after each of 17 ordinary uses: lookups by Go, glibc, curl, Node and Java, syslog from Go, Python, C and `logger`, and Go's datagrams to another machine.
 With a name server on loopback and a NAT rule, the same 16 moved as before the refusals of datagrams. The other, a static `if_nametoindex` on a node in a container, was refused before too.
+
+**The second address** was looked at again, and nothing was built. To let only a `connect` count would keep every static program that uses `sendto` on its machine, and would still miss a `sendmsg` on a connected socket.
+`so_does_a_static_one_that_sends_a_message_to_a_second_address` is expected to fail.

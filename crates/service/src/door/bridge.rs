@@ -280,6 +280,9 @@ impl Bridge {
             cx.set_timer(0, Instant::now() + RETRY);
         } else if is_over || is_refusing {
             cx.set_timer(0, Instant::now() + stalled_for(&self.socket).clamp(RETRY, STALLED_GAP));
+        } else if !self.flow.unsent.is_empty() {
+            // TCP announces room only once a third of its buffer is free, and the inside would stand still that long.
+            cx.set_timer(0, Instant::now() + STALLED_GAP);
         }
     }
 

@@ -50,7 +50,7 @@ pub(super) struct Backlog {
     /// Sockets of the port's network, for IPv4 and IPv6.
     blanks: [Vec<OwnedFd>; 2],
     /// Of that network.
-    kernel: Option<Diagnostics>,
+    pub kernel: Option<Diagnostics>,
     /// What the node has yet to be told.
     fates: Vec<(RelayId, Fate)>,
     pub vigil: Vigil,

@@ -2,20 +2,26 @@
 //!
 //! A worker may be started on any node, so nobody can count on finding that on one machine. It is bound
 //! again wherever the worker goes. That replaces a file, and so waits until the move is sure.
+//! The path may be another server's by then, which keeps it.
 
 use std::ffi::{OsStr, OsString};
+use std::fs::Metadata;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
+use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
+use driftline_codec::Since;
 use rustix::io::Errno;
 use rustix::net::listen;
 use serde::{Deserialize, Serialize};
 
 use super::description::{Description, Name};
 use super::inside::as_process;
+use super::local::machine;
+use super::netlink::Diagnostics;
 use super::private_root::{PrivateRoot, bind_with_parents, unix_socket};
 use super::survey::Bound;
 use crate::supervisor::user::User;
@@ -28,8 +34,11 @@ pub(super) struct Control {
     backlog: u32,
     /// From which its path counts.
     directory: OsString,
-    /// `None` if its file has been removed.
+    /// `None` if its file has been removed or replaced.
     mode: Option<u32>,
+    /// The machine, the device and the inode of that file.
+    #[serde(with = "Since::<51>")]
+    file: Option<(String, u64, u64)>,
 }
 
 impl Control {
@@ -37,9 +46,14 @@ impl Control {
         let directory = fs::read_link(format!("/proc/{}/cwd", found.holder.0))?;
         let description = Description::of(&found.socket)?;
         let path = directory.join(path_of(&description)?);
-        let mode = user.with_file_rights(|| path.symlink_metadata()).ok().map(|it| it.mode());
+        // The kernel gives only the low half of the inode, and another device than `stat` on some file systems.
+        let bound = Diagnostics::open()?.file(found.inode)?.map(|it| it.1 as u32);
+        let own = user.with_file_rights(|| path.symlink_metadata()).ok();
+        let own = own.filter(|it| Some(it.ino() as u32) == bound);
+        let (mode, file) =
+            (own.as_ref().map(Metadata::mode), own.as_ref().map(identify).transpose()?);
         let (name, backlog) = (found.name, backlog.unwrap_or(0));
-        Ok(Self { name, description, backlog, directory: directory.into(), mode })
+        Ok(Self { name, description, backlog, directory: directory.into(), mode, file })
     }
 
     pub fn path(&self) -> io::Result<PathBuf> {
@@ -52,13 +66,16 @@ impl Control {
         self.description.complete(&socket, user).map(|()| socket)
     }
 
-    /// Where its user may not make the file, it listens where nobody can call it.
+    /// Where its user may not make the file, or another server has it, it listens where nobody can call it.
     pub fn bind(&self, socket: &OwnedFd, user: &User) -> io::Result<()> {
         let (name, path) = (&self.description.local, path_of(&self.description)?);
         user.with_file_rights(|| {
             let mode = self.mode.ok_or(Errno::NOENT)?;
             env::set_current_dir(&self.directory)?;
-            if path.symlink_metadata().is_ok_and(|it| it.file_type().is_socket()) {
+            let is_free = |it: Metadata| {
+                it.file_type().is_socket() && (identify(&it).ok() == self.file || is_dead(path))
+            };
+            if path.symlink_metadata().is_ok_and(is_free) {
                 fs::remove_file(path)?;
             }
             bind_with_parents(socket, name)?;
@@ -74,4 +91,14 @@ impl Control {
 fn path_of(description: &Description) -> io::Result<&Path> {
     let Name::Path(path) = &description.local else { return Err(Errno::INVAL.into()) };
     Ok(OsStr::from_bytes(path).as_ref())
+}
+
+fn identify(file: &Metadata) -> io::Result<(String, u64, u64)> {
+    Ok((machine()?, file.dev(), file.ino()))
+}
+
+/// A living listener would refuse a socket for datagrams for its type, and never hear of it.
+fn is_dead(path: &Path) -> bool {
+    let asked = UnixDatagram::unbound().and_then(|it| it.connect(path));
+    asked.is_err_and(|it| it.kind() == io::ErrorKind::ConnectionRefused)
 }

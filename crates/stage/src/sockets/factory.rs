@@ -9,6 +9,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 use std::{fs, io};
 
+use driftline_codec::New;
 use driftline_node::users::Warrant;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 use rustix::fs::{Gid, Uid};
@@ -36,11 +37,13 @@ const PACKET_BYTES: u32 = 4096;
 const LOOPBACK_PACKET_BYTES: u32 = 65_536;
 /// For what takes the kernel microseconds, unless it has to repeat a packet.
 const PATIENCE: Timespec = Timespec { tv_sec: 2, tv_nsec: 0 };
-const SETTINGS: [(&str, &str); 5] = [
+const SETTINGS: [(&str, &str); 6] = [
     // No packet is ever late, so no port need rest.
     ("ipv4/tcp_max_tw_buckets", "0"),
     ("ipv4/tcp_slow_start_after_idle", "0"),
     ("ipv4/tcp_no_metrics_save", "1"),
+    // A socket that the program has closed keeps its last bytes for as long as their reader takes.
+    ("ipv4/tcp_orphan_retries", "255"),
     // What is in these buffers is copied at each move.
     ("ipv4/tcp_rmem", "4096 262144 262144"),
     ("ipv4/tcp_wmem", "4096 131072 131072"),
@@ -67,6 +70,8 @@ pub(super) enum Order {
     Keep,
     /// Brings the files of an `Accountant`. It gets no answer.
     Account(Failures),
+    /// As `Diagnostics`, for the network of the last `StandIns`.
+    DiagnosticsOfStandIns(New<51>),
 }
 
 impl Factory {
@@ -129,6 +134,7 @@ impl Factory {
                 }
                 Order::Diagnostics => once(&mut has_network, || enter_new_network(&mut networks))
                     .and_then(|()| Ok(vec![Diagnostics::open()?.into()])),
+                Order::DiagnosticsOfStandIns(_) => Diagnostics::open().map(|it| vec![it.into()]),
                 Order::Keep | Order::Account(_) => unreachable!("it makes nothing"),
             });
             let parcel = made.and_then(|sockets| parcel::pack(&sockets));

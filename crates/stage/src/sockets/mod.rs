@@ -6,6 +6,7 @@
 mod accounts;
 mod backlog;
 mod census;
+mod closes;
 mod contacts;
 mod control;
 mod crashes;
@@ -35,12 +36,15 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::time::Duration;
 
+use driftline_codec::{New, Version};
 use driftline_node::program::POSTPONED;
 use driftline_node::users::Warrant;
 use rustix::event::PollFlags;
 use rustix::io::Errno;
-use rustix::net::sockopt::{set_socket_linger, socket_linger};
-use rustix::net::{Shutdown, shutdown};
+use rustix::net::sockopt::{
+    set_socket_linger, socket_linger, socket_send_buffer_size, socket_type,
+};
+use rustix::net::{Shutdown, SocketType, shutdown};
 use serde::{Deserialize, Serialize};
 
 use self::backlog::Backlog;
@@ -67,7 +71,9 @@ pub(crate) use self::survey::Listing;
 use self::survey::{Found, Survey};
 use self::unheard::Unheard;
 use crate::Plan;
-use crate::protocol::leash::{FromWarden, RelayId, SocketNews, SocketOrder, Unanchored};
+use crate::protocol::leash::{
+    FromWarden, MESSAGE_BYTES_MAX, RelayId, SocketNews, SocketOrder, Unanchored,
+};
 use crate::protocol::parcel;
 use crate::supervisor::{Warden, cell, filter};
 
@@ -118,6 +124,8 @@ pub(crate) struct Sockets {
     controls: Vec<(Control, OwnedFd)>,
     port: Option<Port>,
     backlog: Backlog,
+    /// Asks about the sockets that it was given as it arrived.
+    of_stand_ins: Option<netlink::Diagnostics>,
     /// Once the program has connections that are carried.
     crashes: Option<Crashes>,
     /// It has come from another node.
@@ -159,6 +167,13 @@ impl SavedSockets {
 /// By the inodes of Unix sockets.
 pub(crate) fn peer_of(socket: u64) -> io::Result<Option<u64>> {
     netlink::Diagnostics::open()?.peer(socket)
+}
+
+/// The kernel takes a message of up to its sender's buffer.
+fn may_pass_long_messages(socket: &OwnedFd) -> bool {
+    let buffers =
+        || socket_send_buffer_size(socket).into_iter().chain(netlink::peers_buffer_bytes(socket));
+    socket_type(socket) == Ok(SocketType::SEQPACKET) && buffers().any(|it| it > MESSAGE_BYTES_MAX)
 }
 
 impl Connection {
@@ -450,15 +465,18 @@ impl Warden {
             SocketOrder::Refuse { relay } => self.refuse_unix(relay),
             SocketOrder::Census { of_connections } => self.take_census(of_connections),
             SocketOrder::Dial { path } => self.dial_path(path),
-            SocketOrder::Vouch => {
-                self.await_exit_in_progress()?;
-                self.report_crashes()?;
-                self.vouch(FromWarden::Sockets(SocketNews::Vouched))
-            }
+            SocketOrder::Vouch => self.vouch_for_sockets(SocketNews::Vouched),
+            SocketOrder::FindClosed(new, behind) => self.vouch_for_closes(new, behind),
             SocketOrder::Lend { .. }
             | SocketOrder::DialPort { .. }
             | SocketOrder::Recall { .. } => Ok(()),
         }
+    }
+
+    fn vouch_for_sockets(&mut self, word: SocketNews) -> io::Result<()> {
+        self.await_exit_in_progress()?;
+        self.report_crashes()?;
+        self.vouch(FromWarden::Sockets(word))
     }
 
     /// Asks the node for an anchor.
@@ -479,6 +497,12 @@ impl Warden {
                 "it has a connection that is shut down both ways, to a Unix server that has yet to read \
                  its last bytes; it can move once either has closed that",
             ));
+        }
+        if own.iter().any(|it| may_pass_long_messages(&it.socket)) {
+            return Err(io::Error::other(format!(
+                "it has a connection whose buffers allow messages of over {} KiB, which cannot be carried",
+                MESSAGE_BYTES_MAX >> 10
+            )));
         }
         let are_unix = own.iter().map(|it| is_unix(&it.socket)).collect();
         let is_to_a_node = |it: &Found| matches!(Name::of_peer(&it.socket), Name::Path(path) if path.ends_with(driftline_local::SOCKET_SUFFIX.as_bytes()));
@@ -502,6 +526,10 @@ impl Warden {
         self.sockets.watch_crashes(&self.cell, &self.user.warrant)?;
         let wanted = all.iter().map(|(_, it)| it.description.clone()).collect();
         let mut made = self.make_sockets(&factory::Order::StandIns(wanted))?.into_iter();
+        if let Some(new) = New::if_known_to(Version::spoken()) {
+            let kernel = self.make_sockets(&factory::Order::DiagnosticsOfStandIns(new));
+            self.sockets.of_stand_ins = kernel.ok().and_then(|mut it| it.pop()).map(Into::into);
+        }
         let (mut nears, mut fars) = (Vec::new(), Vec::new());
         for (_, connection) in all {
             let (near, far) = made.next().zip(made.next()).ok_or(Errno::MFILE)?;

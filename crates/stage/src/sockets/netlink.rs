@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use bytes::Buf;
 use rustix::net::{
@@ -69,6 +69,12 @@ impl From<OwnedFd> for Diagnostics {
 impl From<Diagnostics> for OwnedFd {
     fn from(diagnostics: Diagnostics) -> Self {
         diagnostics.0
+    }
+}
+
+impl AsFd for Diagnostics {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
     }
 }
 
@@ -175,6 +181,11 @@ impl Diagnostics {
 /// Whether the peer of a Unix socket may not count as writable, which takes three quarters of its buffer.
 pub(crate) fn is_peer_blocked(socket: &OwnedFd) -> bool {
     peers_memory(socket).is_none_or(|[_, _, used, size]| used >= size / 4)
+}
+
+/// The size of the buffer for sending that the peer of a Unix socket has.
+pub(super) fn peers_buffer_bytes(socket: &OwnedFd) -> Option<usize> {
+    peers_memory(socket).map(|[.., size]| size as usize)
 }
 
 /// A peer that has yet to be accepted looks the same. False for a socket of another network.

@@ -25,7 +25,9 @@ pub(crate) mod state {
     pub const FIN_WAIT_2: u8 = 5;
     pub const CLOSED: u8 = 7;
     pub const CLOSE_WAIT: u8 = 8;
+    pub const LAST_ACK: u8 = 9;
     pub const LISTEN: u8 = 10;
+    pub const CLOSING: u8 = 11;
 }
 
 /// Tells one end of an open TCP connection from all others, since the kernel lets no two in one network have the
@@ -51,6 +53,11 @@ impl Ends {
             local,
             peer,
         })
+    }
+
+    /// Its own and its peer's, if it is in the network of this other socket.
+    pub fn addresses_beside(&self, other: impl AsFd) -> Option<[SocketAddr; 2]> {
+        (network_of(&other) == self.network).then_some([self.local, self.peer])
     }
 
     /// Those of its peer, if that is in the same network.

@@ -11,6 +11,7 @@ crate::tests! {
     a_background_task_keeps_its_streams_and_not_the_worker,
     a_server_that_has_closed_its_port_is_not_healthy,
     clients_wait_through_the_exits_of_a_server_that_limits_its_requests,
+    a_server_that_exits_with_0_at_its_deadline_resets_half_an_answer,
     a_leader_without_followers_replaces_a_lost_worker,
     a_worker_that_was_given_up_retires_in_place_of_its_successor,
 }
@@ -121,6 +122,22 @@ with listener.accept()[0] as client: time.sleep(1); client.sendall(client.recv(9
             scope.spawn(|| assert_eq!(exchange(door, "hello").unwrap(), "hello"));
         }
     });
+}
+
+fn a_server_that_exits_with_0_at_its_deadline_resets_half_an_answer() {
+    const GRACEFUL: &str = "
+import signal, socket, sys
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+listener = socket.create_server(('', 8000))
+while True:
+    with listener.accept()[0] as client: client.sendall(b'half'); client.recv(1)
+";
+    let rig = start(3, ArbiterKind::Embedded);
+    let mut socket = connect(serve_one(&rig, "--port 8000", &["python3", "-c", GRACEFUL])).unwrap();
+    socket.read_exact(&mut [0; 4]).unwrap();
+    let mut update = driftline(&rig, "service update echo --port 8000 --grace 1s -- python3 -c");
+    rig.run(0, update.arg(GRACEFUL)).finish();
+    assert_eq!(socket.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
 }
 
 /// The third node is cordoned, and so gets no copy.

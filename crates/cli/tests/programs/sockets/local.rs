@@ -34,6 +34,7 @@ int main(int count, char **arguments) {
     if (way == 'u') return sendto(it, 0, 0, 0, (void *)&log, sizeof log);
     if (way == 't') return sendto(it, 0, 0, 0, (void *)&server, sizeof server);
     if (way == 'c') return connect(it, (void *)&server, sizeof server) || send(it, 0, 0, 0);
+    if (way == 's') sendto(it, 0, 0, 0, (void *)&(struct sockaddr_in){AF_INET, htons(7002), server.sin_addr}, sizeof server);
     return sendmsg(it, &(struct msghdr){&server, sizeof server}, 0);
 }
 "#;
@@ -93,6 +94,13 @@ fn so_does_a_static_one_unless_its_datagrams_are_known_to_have_gone_elsewhere() 
             ("socket.socket(type=2).close(); socket.if_nametoindex('lo')", None),
         ],
     );
+}
+
+/// Expected to fail: a socket counts as heard from its first address, and no filter can see that of a `sendmsg`.
+#[test]
+#[should_panic(expected = "it has left its server")]
+fn so_does_a_static_one_that_sends_a_message_to_a_second_address() {
+    moves_unless_refused("", &[("assert os.system('./sender second 7003') == 0", Some("7003"))]);
 }
 
 #[test]

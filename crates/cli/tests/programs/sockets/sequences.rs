@@ -162,3 +162,20 @@ fn a_tcp_socket_that_is_its_own_peer_stays() {
     let code = "it = socket.socket(); it.bind(('127.0.0.1', 0)); it.connect(it.getsockname())";
     stays(&open_to_all(), code, &["which is its own peer"]);
 }
+
+#[test]
+fn a_connection_whose_messages_may_be_too_long_to_carry_stays() {
+    use rustix::net::{AddressFamily, SocketAddrUnix, SocketType, bind, listen, socket};
+    let rig = open_to_all();
+    let (path, server) = (
+        rig.path().join("large.sock"),
+        socket(AddressFamily::UNIX, SocketType::SEQPACKET, None).unwrap(),
+    );
+    bind(&server, &SocketAddrUnix::new(&path).unwrap()).and_then(|()| listen(&server, 1)).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o666)).unwrap();
+    let code = "it = socket.socket(1, 5); it.setsockopt(1, socket.SO_SNDBUF, 1 << 20); it.connect('large.sock'); pause()";
+    let job = start_by(&rig, as_nobody(&rig, "run"), code);
+    let _accepted = rustix::net::accept(&server).unwrap();
+    rig.fails(&rig.move_command(COMMAND), 1, &["messages of over 256 KiB"]);
+    job.finish().expect(0, &[]);
+}

@@ -12,6 +12,8 @@ import threading
 import time
 from collections.abc import Callable
 
+TCP_RTO_MAX_MS = 44
+
 
 def until(holds: Callable[[], object]) -> None:
     while not holds():
@@ -69,12 +71,14 @@ def keep(connection: socket.socket) -> None:
     time.sleep(600)
 
 
-def fill(connection: socket.socket) -> None:
+def fill(connection: socket.socket, crashes: bool = False) -> None:
     """Closes it with its last bytes still unsent."""
     while select.select([], [connection], [], 0.5)[1]:
         connection.send(bytes(50_000), socket.MSG_DONTWAIT)
     connection.close()
     os.mkdir("filled")
+    if crashes:
+        os.kill(os.getpid(), signal.SIGSEGV)
 
 
 def sink(connection: socket.socket) -> None:
@@ -89,8 +93,8 @@ def accept_late(second: socket.socket) -> None:
     os.mkdir("called")
     until(lambda: os.path.exists("accept"))
     while True:
-        connection = second.accept()[0]
-        serve(connection, read_line(connection))
+        # A connection that is given back and lent again loses its place, so they may come in any order.
+        threading.Thread(target=lambda it: serve(it, read_line(it)), args=[second.accept()[0]]).start()
 
 
 def serve(connection: socket.socket, order: str) -> None:
@@ -120,6 +124,26 @@ def serve(connection: socket.socket, order: str) -> None:
             sink(connection)
         elif order == "fill":
             fill(connection)
+        elif order == "hasty":
+            # Since Linux 6.15 this has the kernel give a closed socket up after seconds, and not after minutes.
+            with contextlib.suppress(OSError):
+                connection.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, 1000)
+            fill(connection)
+        elif order == "top up":
+            while select.select([], [connection], [], 1)[1]:
+                connection.send(bytes(50_000), socket.MSG_DONTWAIT)
+            os.mkdir("filled")
+            select.select([], [connection], [])
+            os.mkdir("writable")
+        elif order == "impatient":
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1500)
+            connection.sendall(bytes(20_000_000))
+        elif order == "moved":
+            connection.sendall(b"ready\n")
+            connection.recv(1)
+            fill(connection)
+        elif order == "fill and crash":
+            fill(connection, crashes=True)
         elif order == "keep":
             keep(connection)
         elif order == "count":

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
-use std::os::unix::net::UnixStream;
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use std::{fs, thread};
@@ -448,11 +448,47 @@ fn nor_does_the_crash_of_another_connections_child() {
     spares_an_answer_at_anothers_crash(&rig());
 }
 
-/// Expected to fail: nothing tells such a node which of the connections that no process has were the crashed one's.
+/// Nothing shows when the node has looked for closed connections, which it does twice a second.
+fn crash_later(service: &Service) {
+    thread::sleep(Duration::from_secs(3));
+    assert!(io::read_to_string(service.call("crash 100")).is_err());
+}
+
+#[test]
+fn nor_does_a_later_crash_on_a_node_that_is_not_root() {
+    let rig = without_root();
+    Service::forking(&rig).outlasts(&rig, crash_later);
+}
+
+#[test]
+fn nor_does_a_later_crash_of_the_first_process_here_or_after_a_move() {
+    let rig = rig();
+    Service::of_one(&rig, "").outlasts(&rig, crash_later);
+    fs::remove_dir(rig.path().join("filled")).unwrap();
+    let service = Service::of_one(&rig, "");
+    let mut slow = service.call("moved");
+    slow.read_exact(&mut [0; 6]).unwrap();
+    move_worker(&rig);
+    slow.write_all(b"x").unwrap();
+    eventually("it has closed it", || rig.path().join("filled").exists());
+    crash_later(&service);
+    io::copy(&mut slow, &mut io::sink()).expect("a whole answer ends cleanly");
+    service.stop();
+}
+
+/// Expected to fail: nothing tells such a node whether a connection was closed just before a crash, or by it.
 #[test]
 #[should_panic(expected = "a whole answer ends cleanly")]
 fn nor_does_that_crash_on_a_node_that_is_not_root() {
-    spares_an_answer_at_anothers_crash(&without_root());
+    let rig = without_root();
+    let service = Service::forking(&rig);
+    let mut slow = service.call("fill and crash");
+    eventually("it has closed it", || rig.path().join("filled").exists());
+    // The server takes this only after that child's death.
+    assert_eq!(finish_echo(service.call("echo"), "on"), "on");
+    let ending = io::copy(&mut slow, &mut io::sink());
+    service.stop();
+    ending.expect("a whole answer ends cleanly");
 }
 
 /// Expected to fail: nothing tells it from a child that was to write the answer.
@@ -616,4 +652,60 @@ fn an_epoll_and_a_duplicate_that_a_socket_had_before_its_bind_are_the_listeners(
 #[should_panic(expected = "the child cannot accept")]
 fn so_is_a_childs_copy() {
     assert_eq!(greeting_of_early("forks"), "hello", "the child cannot accept");
+}
+
+#[test]
+fn a_move_leaves_the_path_of_a_control_socket_to_the_server_that_has_it() {
+    let rig = rig();
+    let service = Service::of_one(&rig, "control");
+    assert_eq!(finish_echo(service.call("echo"), "up"), "up");
+    let path = rig.path().join("control.sock");
+    let newer = fs::remove_file(&path).and_then(|()| UnixListener::bind(&path)).unwrap();
+    std::os::unix::fs::chown(&path, Some(65534), None).unwrap();
+    move_worker(&rig);
+    assert_eq!(finish_echo(service.call("echo"), "on"), "on");
+    let _client = UnixStream::connect(&path).unwrap();
+    newer.set_nonblocking(true).and_then(|()| newer.accept()).unwrap();
+    service.stop();
+}
+
+#[test]
+fn a_closed_answer_waits_for_its_client_longer_than_the_kernel_would_keep_it() {
+    let rig = rig();
+    let service = Service::of_one(&rig, "");
+    let mut slow = service.call("hasty");
+    eventually("it has closed it", || rig.path().join("filled").exists());
+    thread::sleep(Duration::from_secs(5));
+    io::copy(&mut slow, &mut io::sink()).expect("a whole answer ends cleanly");
+    service.stop();
+}
+
+/// That is less than the third of its buffer after which the kernel wakes a door.
+#[test]
+fn a_server_can_write_again_once_its_client_has_taken_a_megabyte() {
+    let rig = rig();
+    let service = Service::of_one(&rig, "");
+    let mut slow = service.call("top up");
+    net::sockopt::set_socket_recv_buffer_size(&slow, 64 << 10).unwrap();
+    eventually("all is full", || rig.path().join("filled").exists());
+    slow.read_exact(&mut vec![0; 1_000_000]).unwrap();
+    eventually("it has room", || rig.path().join("writable").exists());
+    drop(slow);
+    service.stop();
+}
+
+/// Expected to fail: the node takes a socket's bytes a chunk at a time, and its window is shut in between.
+#[test]
+#[should_panic(expected = "its client never pauses")]
+fn a_user_timeout_spares_a_server_whose_client_reads_steadily() {
+    let rig = rig();
+    let service = Service::of_one(&rig, "");
+    let mut slow = service.call("impatient");
+    let steadily = (0..80).try_for_each(|_| {
+        thread::sleep(Duration::from_millis(125));
+        slow.read_exact(&mut [0; 8 << 10])
+    });
+    let ending = steadily.and_then(|()| io::copy(&mut slow, &mut io::sink()));
+    service.stop();
+    assert_eq!(ending.ok(), Some(20_000_000 - 80 * (8 << 10)), "its client never pauses");
 }

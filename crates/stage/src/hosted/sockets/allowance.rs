@@ -14,7 +14,7 @@ use driftline_node::users::Warrant;
 use rustix::process::{Resource, getrlimit};
 
 const CHUNK_BYTES_MIN: usize = 1 << 10;
-pub(super) const CHUNK_BYTES_MAX: usize = 256 << 10;
+pub(super) const CHUNK_BYTES_MAX: usize = crate::protocol::leash::MESSAGE_BYTES_MAX;
 /// For a user who has no quota.
 const ADMINISTRATORS_BYTES: usize = 64 << 20;
 

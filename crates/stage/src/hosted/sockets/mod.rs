@@ -22,6 +22,7 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::{Duration, Instant};
 
+use driftline_codec::{New, Version};
 use driftline_core::{CallError, CallId, Descriptor, Reply};
 use driftline_node::program::{Context, POSTPONED};
 use rustix::io::Errno;
@@ -107,6 +108,21 @@ impl Sockets {
     /// Leaves all further connections to the listener's other sharers.
     pub fn stop_accepting(&mut self) {
         self.server.iter_mut().for_each(|server| server.is_stopped = true);
+    }
+
+    /// A server is about to be told to end. It may then close half an answer just as it would a whole one.
+    pub fn distrust_ends(&mut self) {
+        if self.is_server() {
+            self.table.relays.values_mut().for_each(Relay::distrust_end);
+        }
+    }
+
+    /// Has the warden vouch for the ends that wait behind a slow peer, before some process fails.
+    pub fn find_closed(&self) -> Option<ToWarden> {
+        let all = self.table.relays.iter();
+        let behind = Vec::from_iter(all.filter_map(|(&id, it)| Some((id, it.hidden_ends()?))));
+        let new = New::if_known_to(Version::spoken()).filter(|_| !behind.is_empty())?;
+        Some(ToWarden::Sockets(SocketOrder::FindClosed(new, behind)))
     }
 
     /// The program is about to start, or to be restored.
@@ -250,13 +266,14 @@ impl Sockets {
                      writing cannot show"
                 )));
             }
+            SocketNews::Closed(_, all) if self.ending_after(status) == Ending::Clean => {
+                all.into_iter().for_each(|id| {
+                    self.table.wake(id).into_iter().for_each(Relay::on_closed_behind)
+                });
+            }
+            SocketNews::Closed(..) => {}
             SocketNews::Vouched => {
-                let is_signal =
-                    |it| crate::fatal_signal(it).is_some() || i32::from(it) == 128 + libc::SIGPIPE;
-                // A server's clients see no exit status.
-                let has_failed = |it| it != 0 && self.is_server() || is_signal(it);
-                let ending =
-                    if status.is_some_and(has_failed) { Ending::Reset } else { Ending::Clean };
+                let ending = self.ending_after(status);
                 if std::mem::take(&mut self.is_vouching_complaint) {
                     let has_failed = status.is_some_and(|it| it != 0);
                     self.table.complaint =
@@ -269,6 +286,15 @@ impl Sockets {
             }
         }
         Ok(())
+    }
+
+    /// Of a connection that the warden has vouched for, when the first process had this status.
+    fn ending_after(&self, status: Option<u8>) -> Ending {
+        let is_signal =
+            |it| crate::fatal_signal(it).is_some() || i32::from(it) == 128 + libc::SIGPIPE;
+        // A server's clients see no exit status.
+        let has_failed = |it| it != 0 && self.is_server() || is_signal(it);
+        if status.is_some_and(has_failed) { Ending::Reset } else { Ending::Clean }
     }
 
     /// Fails unless the warden has made a socket for each relay that needs one.

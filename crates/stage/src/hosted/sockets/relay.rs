@@ -14,6 +14,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
+use driftline_codec::Since;
 use driftline_core::{CallId, Descriptor};
 use driftline_service::door::offer;
 use rustix::event::PollFlags;
@@ -133,6 +134,9 @@ struct ToStream {
     was_reset: bool,
     /// Its end, which is yet to be read, may be that of a crash.
     is_suspect: bool,
+    /// That end is known to be clean, whatever has failed since.
+    #[serde(with = "Since::<51>")]
+    is_vouched: bool,
     is_shut: bool,
     /// Waits for the stream's reader to go, and then asks whether that was lost.
     watching: Option<CallId>,
@@ -177,6 +181,9 @@ pub(super) enum Next {
     Event,
     /// Another, after a while: the kernel does not announce acknowledgements.
     Look,
+    /// Another, after a longer while: TCP announces room only once a third of its buffer is free. That can take a slow
+    /// reader so long that the program's own socket times out.
+    Retry,
     /// As `Event`, once the warden has made the program's sends fail.
     Refuse,
     /// Nothing, for it has just closed its socket.
@@ -266,7 +273,24 @@ impl Relay {
 
     fn suspect(&mut self) {
         self.prove(Ending::Reset);
-        self.to_stream.is_suspect = true;
+        self.distrust_end();
+    }
+
+    /// If the program has yet to end it, that will be a reset.
+    pub fn distrust_end(&mut self) {
+        self.to_stream.is_suspect |= !self.to_stream.is_vouched;
+    }
+
+    /// The program's ends of a TCP connection whose end, if it has one, lies behind bytes that have to wait.
+    pub fn hidden_ends(&self) -> Option<Ends> {
+        let ToStream { writing, ending, is_suspect, is_vouched, .. } = self.to_stream;
+        let is_open = writing.is_some() && ending.is_none() && !is_suspect && !is_vouched;
+        let has_bytes = |it: &Socket| readiness(it).contains(PollFlags::IN);
+        self.ends.filter(|_| is_open && self.socket.as_ref().is_some_and(has_bytes))
+    }
+
+    pub fn on_closed_behind(&mut self) {
+        self.to_stream.is_vouched = !self.to_stream.is_suspect;
     }
 
     pub fn join(&mut self, socket: Socket) {
@@ -344,7 +368,13 @@ impl Relay {
         let next = self.pass_refusal(&socket);
         self.socket = Some(socket);
         let must_look = is_over || is_discarding;
-        if must_look && next == Next::Event { Next::Look } else { next }
+        let is_blocked =
+            self.role == Role::Anchor && !self.is_unix && !self.to_socket.pieces.is_empty();
+        match next {
+            Next::Event if must_look => Next::Look,
+            Next::Event if is_blocked => Next::Retry,
+            next => next,
+        }
     }
 
     /// Takes all that a program has left in a connection which it has closed, unless more is to come.
@@ -508,7 +538,8 @@ impl Relay {
             }),
             Err(Errno::AGAIN) => return false,
             Ok(None) if !to_stream.was_reset && !to_stream.is_suspect => {
-                to_stream.ending = Some(Ending::Unproved)
+                let is_clean = to_stream.is_vouched;
+                to_stream.ending = Some(if is_clean { Ending::Clean } else { Ending::Unproved })
             }
             ended => {
                 (to_stream.ending, self.to_socket.is_refused) = (Some(Ending::Reset), true);

@@ -16,10 +16,11 @@ use super::allowance::CHUNK_BYTES_MAX;
 use super::delivery::Complaint;
 use super::relay::{Next, Relay};
 use super::socket::Socket;
-use crate::hosted::turn::LOOK;
+use crate::hosted::turn::{LOOK, RETRY_SEND};
 use crate::protocol::leash::{RelayId, SocketOrder};
 
 const LOOK_AFTER: Duration = Duration::from_millis(20);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 thread_local! {
     static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES_MAX]);
@@ -43,13 +44,20 @@ pub(super) struct Table {
     /// Those to which something has happened since they were last served.
     #[serde(skip)]
     ready: BTreeSet<RelayId>,
-    /// Those that become ready at `look_at`.
+    /// See `Next::Look` and `Next::Retry`.
     #[serde(skip)]
-    waiting: BTreeSet<RelayId>,
+    waiting: Later,
     #[serde(skip)]
-    look_at: Option<Instant>,
+    blocked: Later,
     #[serde(skip)]
     poller: Option<OwnedFd>,
+}
+
+/// Relays that become ready together, at a time.
+#[derive(Default)]
+struct Later {
+    relays: BTreeSet<RelayId>,
+    at: Option<Instant>,
 }
 
 /// Makes the calls whose completions one relay is to get.
@@ -120,7 +128,7 @@ impl Table {
         if let Some(id) = self.calls.remove(&call)
             && let Some(relay) = self.relays.get_mut(&id)
         {
-            if relay.completed(call, result) { &mut self.waiting } else { &mut self.ready }
+            if relay.completed(call, result) { &mut self.waiting.relays } else { &mut self.ready }
                 .insert(id);
         }
     }
@@ -133,8 +141,10 @@ impl Table {
             epoll::wait(poller, spare_capacity(&mut events), Some(&Timespec::default()))
         })?;
         self.ready.extend(events.iter().map(|event| event.data.u64()));
-        if self.look_at.take_if(|at| *at <= Instant::now()).is_some() {
-            self.ready.append(&mut self.waiting);
+        for later in [&mut self.waiting, &mut self.blocked] {
+            if later.at.take_if(|at| *at <= Instant::now()).is_some() {
+                self.ready.append(&mut later.relays);
+            }
         }
         Ok(())
     }
@@ -164,8 +174,12 @@ impl Table {
                 self.relays.remove(&id);
             }
         }
-        if !self.waiting.is_empty() && self.look_at.is_none() {
-            cx.set_timer(LOOK, *self.look_at.insert(Instant::now() + LOOK_AFTER));
+        for (later, key, gap) in
+            [(&mut self.waiting, LOOK, LOOK_AFTER), (&mut self.blocked, RETRY_SEND, RETRY_AFTER)]
+        {
+            if !later.relays.is_empty() && later.at.is_none() {
+                cx.set_timer(key, *later.at.insert(Instant::now() + gap));
+            }
         }
     }
 
@@ -174,7 +188,8 @@ impl Table {
         let next = BUFFER.with_borrow_mut(|buffer| work(relay, buffer));
         match next {
             Next::Event => {}
-            Next::Look => _ = self.waiting.insert(id),
+            Next::Look => _ = self.waiting.relays.insert(id),
+            Next::Retry => _ = self.blocked.relays.insert(id),
             Next::Refuse => self.orders.push(SocketOrder::Refuse { relay: id }),
             Next::Closed { is_unix, is_reset } => {
                 self.closed += 1;

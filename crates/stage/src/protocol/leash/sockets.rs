@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use driftline_codec::New;
 use driftline_service::door::offer::Peers;
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +10,8 @@ use crate::sockets::socket_calls::Ends;
 
 /// A stage's own number for one of its carried connections.
 pub(crate) type RelayId = u64;
+/// The longest message that a relay carries.
+pub(crate) const MESSAGE_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum SocketOrder {
@@ -29,6 +32,8 @@ pub(crate) enum SocketOrder {
     DialPort { relay: RelayId, peers: Peers },
     /// The connection is to be withdrawn, unless the program has accepted it.
     Recall { relay: RelayId },
+    /// The node is behind with these connections. Answered by `Closed`, if the program has ended any.
+    FindClosed(New<51>, Vec<(RelayId, Ends)>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,6 +94,8 @@ pub(crate) enum SocketNews {
     Killed {
         peer: String,
     },
+    /// As `Vouched`, for ends that the node has yet to read.
+    Closed(New<51>, Vec<RelayId>),
 }
 
 /// The program's ends of some TCP connections.
