@@ -8,6 +8,8 @@
 
 **Fix.** Duplicates and openings are listed under their own references, and the references that wait for a verdict have an index too. The 7,000 duplicates take 3.1 s in a debug build, and another user's writes meanwhile wait under 0.1 s.
 
+One turn of the loop also gave the core every frame of a read, whatever they cost. It now leaves the rest for the next turn after 100 ms, and reads no more meanwhile (`link/turn.rs`). That bound has only its unit test: no script reaches it any more.
+
 **Test.** `many_calls::duplicates_and_openings_that_are_made_at_once_cost_work_in_proportion` counts the looks. Twenty duplicates took 210 before.
 
 **Cost.** None.
