@@ -160,3 +160,38 @@ fn ends_that_are_passed_beyond_the_quota_stop_only_the_passing_of_more() {
     s.within(PROMPT, write).unwrap();
     assert_eq!(s.read(reader, 8), Ok(8));
 }
+
+#[test]
+fn a_new_copy_does_not_wait_for_a_readers_slow_link() {
+    for (channels, speed) in
+        [false, true].into_iter().flat_map(|it| [20, 50, 90].map(|kb| (it, kb)))
+    {
+        outlives_two_deaths_beside_a_slow_reader(channels, speed * 1000);
+    }
+}
+
+fn outlives_two_deaths_beside_a_slow_reader(channels: bool, bytes_per_second: u64) {
+    const SAVED: usize = 500_000;
+    let mut setup = Setup::plain(6);
+    setup.conditions.channels = channels;
+    let mut s = Scenario::with(setup);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, SAVED).unwrap();
+    s.close(pipe.writer).unwrap();
+    s.close(pipe.at_standby).unwrap();
+    s.run(LONG);
+    assert_eq!(s.mirrors(), [pipe.standby]);
+    let link = driftline_sim::Impairment { delay: 0, loss_percent: 0, bytes_per_second };
+    let slow = s.strike(Fault::Slow(s.machine_of(pipe.elsewhere.process), link));
+    for dead in [pipe.standby, 0] {
+        s.strike(Fault::PowerLoss(dead));
+        s.run(PROMISED);
+    }
+    s.heal(slow);
+    s.run(LONG);
+    assert_eq!(
+        s.drain(pipe.elsewhere),
+        format!("{SAVED} bytes, end"),
+        "{channels} {bytes_per_second}"
+    );
+}
