@@ -5,7 +5,7 @@ use std::mem::take;
 use super::holder::Holder;
 use super::replication::{Owed, Sequel};
 use crate::context::{Context, Event, KeptOut};
-use crate::id::ReferenceId;
+use crate::id::{NodeId, ReferenceId};
 use crate::ledger::{Command, Seat, Writing};
 use crate::limits::{SPARE_PER_RESERVED_BYTE, WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use crate::marks::Mark;
@@ -243,6 +243,27 @@ impl Holder {
             && cx.budget.may_pass_through(self.ledger.account, cost)
     }
 
+    /// Returns whether `body` is one of the questions that a blocked writer repeats. Those change nothing, so they
+    /// need not wait their turn. Enough such writers would otherwise ask faster than the turns come.
+    pub(super) fn answer_blocked_writer(
+        &self,
+        cx: &mut Context,
+        node: NodeId,
+        from: Party,
+        body: &ToInbox,
+    ) -> bool {
+        let is_current = |seat: &Seat| seat.epoch == from.epoch && seat.is_attached_at(node);
+        let is_current = self.ledger.seats.get(from.reference).is_some_and(is_current);
+        match *body {
+            ToInbox::ShutOut { bytes, allowance } if is_current => {
+                self.on_shut_out(cx, from.reference, bytes, allowance)
+            }
+            ToInbox::Knock { bytes } if is_current => self.on_knock(cx, from.reference, bytes),
+            _ => return false,
+        }
+        true
+    }
+
     pub(super) fn on_knock(&self, cx: &mut Context, writer: ReferenceId, bytes: u64) {
         let cost = bytes.saturating_add(WRITE_OVERHEAD_BYTES);
         if self.passes_through(cx, cost) && self.can_relieve(cx, cost) {
@@ -271,7 +292,7 @@ impl Holder {
 
     /// See `process::deadlocks`. Most such writes only wait for their own reader.
     pub(super) fn on_shut_out(
-        &mut self,
+        &self,
         cx: &mut Context,
         writer: ReferenceId,
         bytes: u64,

@@ -74,7 +74,7 @@ impl Holder {
         self.replication.standbys().map(|it| it.node).find(|&node| cx.peers.is_unreachable(node))
     }
 
-    fn has_untold_loss(&self) -> bool {
+    pub(super) fn has_untold_loss(&self) -> bool {
         self.owes_losses()
             || self.replication.sequels().any(|it| matches!(it, Sequel::Vanished { .. }))
             || self.replication.standbys().any(|it| matches!(it.health, Health::Lost(_)))

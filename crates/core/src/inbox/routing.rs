@@ -21,6 +21,9 @@ impl Inboxes {
         body: ToInbox,
     ) {
         let payer = self.crowd(cx, inbox).map(|(account, _)| account);
+        if payer.is_some() && self.holders[&inbox].answer_blocked_writer(cx, node, from, &body) {
+            return;
+        }
         let message = Parked {
             node,
             from,
@@ -48,10 +51,13 @@ impl Inboxes {
         let Some((account, seats)) = self.crowd(cx, inbox).filter(|_| message.node != cx.id) else {
             return self.route(cx, inbox, message);
         };
-        let losses = |it: &Self| it.holders.get(&inbox).map(|holder| holder.ledger.losses());
-        let before = losses(self);
+        let holder = &self.holders[&inbox];
+        let (losses, had_news) = (holder.ledger.losses(), holder.has_untold_loss());
         self.route(cx, inbox, message);
-        self.throttle.charge(cx, account, seats, losses(self) != before);
+        // Later losses go into the same notices.
+        let told = self.holders.get(&inbox).filter(|it| !had_news && it.ledger.losses() != losses);
+        let notices = told.map_or(0, |it| it.ledger.readers().count());
+        self.throttle.charge(cx, account, seats, notices);
     }
 
     /// Hands a reference's frame to the holder, keeps it until there is one, or says where to go.

@@ -4,7 +4,8 @@
 //! give one inbox as many seats as their quotas on all nodes allow, so the work would grow with the
 //! square of that. Messages for crowded inboxes therefore wait, in order, once their account has had
 //! its share of a tick. To the protocol that is a slow link. Those of this node's own references never
-//! wait: the protocol counts on that, and one node's quota bounds them.
+//! wait: the protocol counts on that, and one node's quota bounds them. Nor do the questions that a blocked
+//! writer repeats, which take no look at the other seats.
 //!
 //! Writes that wait count against the account. Past an inbox's worth they lose their bytes, and are
 //! declined in their turn, so that their writers send them again when there is room.
@@ -118,10 +119,10 @@ impl Throttle {
         own
     }
 
-    pub fn charge(&mut self, cx: &Context, account: Account, seats: usize, tells_all: bool) {
+    pub fn charge(&mut self, cx: &Context, account: Account, seats: usize, notices: usize) {
         let now = cx.now;
         let share = self.accounts.entry(account).or_insert_with(|| Share::new(now));
-        let work = seats as u64 * if tells_all { WORK_OF_A_NOTICE } else { 1 };
+        let work = seats as u64 + notices as u64 * WORK_OF_A_NOTICE;
         share.paid_at =
             share.paid_at.max(now) + FAST_TICK.mul_f64(work as f64 / cx.limits.crowd_work as f64);
     }

@@ -28,6 +28,11 @@ fn crowded_pipe(s: &mut Scenario) -> (End, End) {
     (writer, far)
 }
 
+/// The loss of some hundred writers puts a holder in this world behind for seconds.
+fn with_a_small_share() -> Scenario {
+    limited(3, Limits { crowd_work: Limits::default().crowd_work / 100, ..Limits::default() })
+}
+
 fn writers_lost(s: &mut Scenario, reader: End) -> usize {
     let status = s.call(reader.process, Request::Status(reader.descriptor));
     let Ok(Reply::Status(status)) = status else { panic!("{status:?}") };
@@ -74,6 +79,39 @@ fn a_crowded_inbox_takes_only_its_share_of_each_tick() {
     assert_eq!(writers_lost(&mut s, reader), ENDS);
 }
 
+#[test]
+fn killed_writers_do_not_hold_up_the_others() {
+    let mut s = Scenario::new(3);
+    let process = s.spawn_of(USER, 0);
+    let (writer, _reader) = pipe_in(&mut s, process);
+    let (survivor, crowd) = (s.share(writer, 1), s.share(writer, 2));
+    duplicates(&mut s, crowd, 1_500);
+    s.run(2 * SECOND);
+    s.strike(Fault::Kill(crowd.process));
+    s.run(20 * MS);
+    let write = s.start_write(survivor, 1);
+    s.within(3 * PROMPT, write).unwrap();
+}
+
+/// The share serves 200 messages a second, and each of the writers asks once a second whether it is deadlocked.
+#[test]
+fn blocked_writers_do_not_fill_the_queue_with_their_questions() {
+    const BYTES: usize = 32 << 10;
+    let mut s = limited(3, Limits { crowd_work: 10 * ENDS as u64, ..Limits::default() });
+    let process = s.spawn_of(USER, 0);
+    let (writer, reader) = pipe_in(&mut s, process);
+    let crowd = s.hand_over(writer, 1);
+    for descriptor in duplicates(&mut s, crowd, ENDS) {
+        s.start_write(End { descriptor, ..crowd }, BYTES);
+    }
+    s.run(10 * LONG);
+    let (mut left, due) = (ENDS * BYTES, s.now() + PROMISED);
+    while left > 0 {
+        left -= s.read(reader, 1 << 20).unwrap();
+    }
+    assert!(s.now() < due);
+}
+
 /// These losses are on the holder's own node, whose messages never wait.
 #[test]
 fn losses_in_quick_succession_are_announced_together() {
@@ -117,13 +155,13 @@ fn busy_sharers_on_the_holders_node_do_not_shut_the_others_out() {
 #[test]
 fn writes_that_wait_for_a_crowded_inbox_are_counted_and_bounded_and_none_is_lost() {
     const BYTES: usize = 200 << 10;
-    let mut s = Scenario::new(3);
+    let mut s = with_a_small_share();
     let process = s.spawn_of(USER, 0);
     let (writer, reader) = pipe_in(&mut s, process);
     let crowd = s.hand_over(writer, 2);
     let writers: Vec<_> = (0..20).map(|_| s.share(crowd, 1)).collect();
     duplicates(&mut s, crowd, 600);
-    s.run(2 * SECOND);
+    s.run(LONG);
     s.strike(Fault::Kill(crowd.process));
     s.run(20 * MS);
     let writes: Vec<_> = writers.iter().map(|&writer| s.start_write(writer, BYTES)).collect();
@@ -187,7 +225,7 @@ fn ends_on_other_nodes_count_where_their_stream_is_held() {
 /// Killed ends free their own node's quota at once, so that does not bound their last words.
 #[test]
 fn messages_that_wait_for_a_crowded_inbox_are_bounded_and_nothing_is_missed() {
-    let mut s = Scenario::new(3);
+    let mut s = with_a_small_share();
     let process = s.spawn_of(USER, 0);
     let (writer, reader) = pipe_in(&mut s, process);
     let crowd = s.hand_over(writer, 2);
@@ -195,7 +233,7 @@ fn messages_that_wait_for_a_crowded_inbox_are_bounded_and_nothing_is_missed() {
     let stillborn = [1, 2].map(|machine| s.share(crowd, machine));
     let far = s.share(reader, 1);
     duplicates(&mut s, crowd, 1_000);
-    s.run(2 * SECOND);
+    s.run(LONG);
     s.set_quota(0, Quota { bytes: 64 << 20, references: 16 });
     s.strike(Fault::Kill(crowd.process));
     s.run(20 * MS);
