@@ -4,6 +4,7 @@ import contextlib
 import faulthandler
 import os
 import select
+import signal
 import socket
 import subprocess
 import sys
@@ -234,6 +235,25 @@ class Sharing(unittest.TestCase):
             self.addCleanup(subprocess.Popen([sys.executable, "-c", program, letter], stdout=sink).wait)
             self.pool.submit(sink.close)
         self.assertEqual(len(set(source.readlines())), 2)
+
+    @unittest.expectedFailure
+    def test_what_a_stopped_sharer_has_borrowed_is_read_by_the_others(self) -> None:
+        program = (
+            "import driftline, os, select, signal\n"
+            "with driftline.connect(name='n1').open('borrowed') as stream:\n"
+            "    select.select([stream], [], [])\n"
+            "    os.kill(os.getpid(), signal.SIGSTOP)"
+        )
+        source, sink = self.near.open("borrowed"), self.near.open("borrowed", "w")
+        sink.send(b"first")
+        with subprocess.Popen([sys.executable, "-c", program]) as idle:
+            os.waitpid(idle.pid, os.WUNTRACED)
+            try:
+                sink.send(b"later")
+                data = source.recv(5)
+            finally:
+                idle.send_signal(signal.SIGCONT)
+        self.assertEqual(data, b"first")
 
 
 if __name__ == "__main__":

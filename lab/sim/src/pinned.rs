@@ -2,7 +2,7 @@
 //!
 //! A sweep does not count them as failed, and `tests/random.rs` requires each to fail still. Any change to the
 //! core, the mesh or the transport gives a seed another run, so a defect that has a scenario needs no entry
-//! here unless the checks run its seed. A lost or repeated byte never belongs here.
+//! here unless the checks run its seed. Only a late or needless error belongs here, and never a lost byte.
 
 use crate::failure::Failure;
 
@@ -14,8 +14,6 @@ pub const PINNED: &[(u64, &str)] = &[
     (1_000_000_177, "was still waiting"),
     // The same, 0.7 s late: the inbox has moved meanwhile to the node that the second cut strikes.
     (3_000_000_261, "was still waiting"),
-    // Bytes that were kept for a sharer which was cut off are read after later ones. Each is read once.
-    (5_700_004_046, "bytes were read out of order"),
     // An old trail leads a straggler to a former holder that has crashed since, so its move is refused.
     (21_000_000_165, "was refused with PeerUnreachable"),
     // A socket still reports a dead node as unreachable after ten minutes, while one half waits for a verdict.

@@ -404,6 +404,24 @@ fn a_borrower_that_is_cut_off_as_it_gives_back_reads_those_bytes_afterwards() {
     }
 }
 
+/// An open defect, asserted to fail: by then another sharer has read later bytes.
+#[test]
+#[should_panic(expected = "bytes were read out of order")]
+fn and_in_the_order_of_the_stream() {
+    let mut s = Scenario::new(5);
+    let pipe = lent(&mut s);
+    s.run(PROMPT);
+    let cut = s.strike(isolation(s.machine_of(pipe.elsewhere.process), 5));
+    let back = give_back(&mut s, pipe.elsewhere, 24);
+    assert_eq!(s.within(PROMISED, back), Err(CallError::Unknown));
+    assert_eq!(s.read(pipe.at_holder, 64), Ok(16));
+    s.run(LONG);
+    s.heal(cut);
+    s.run(PROMISED);
+    s.read(pipe.elsewhere, 64).ok();
+    s.finish();
+}
+
 #[test]
 fn but_not_without_the_ends_that_came_with_them() {
     let mut s = Scenario::new(5);
