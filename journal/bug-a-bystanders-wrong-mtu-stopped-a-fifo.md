@@ -1,5 +1,7 @@
 # A bystander's wrong MTU stopped a FIFO for good
 
+Status: fixed
+
 **Found by** an independent test of faults on real nodes.
 
 **How it showed.** In a cluster of three, a FIFO's ends and copies were on two healthy nodes. The third passed only packets of up to 900 bytes. A write of 2 MiB waited for ever.

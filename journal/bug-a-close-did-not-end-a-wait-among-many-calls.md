@@ -1,5 +1,7 @@
 # A close did not end a wait among many calls
 
+Status: fixed
+
 **Found by** an independent test of the core on real nodes.
 
 **How it showed.** A server had twelve threads, each in a wait on its own connection. Another thread closed one connection, and that wait went on for ever. With eight or fewer it ended at once.

@@ -1,5 +1,7 @@
 # A crowd of writers stood a FIFO still
 
+Status: fixed
+
 **Found by** an independent test of the limits on real nodes.
 
 | how it showed | cause | fix | test |

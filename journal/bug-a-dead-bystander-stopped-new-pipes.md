@@ -1,5 +1,7 @@
 # A dead bystander and a backlog stopped new pipes for good
 
+Status: fixed
+
 **Found by** an independent test of faults on real nodes.
 
 **How it showed.** One of three nodes, with no process and no copy, was killed. A FIFO on the other two then had 2 MiB unread. From then on a write of 5 bytes to any new pipe on its node never returned.

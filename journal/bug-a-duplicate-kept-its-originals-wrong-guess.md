@@ -1,5 +1,7 @@
 # A refused duplicate was reported as a lost writer
 
+Status: fixed
+
 **Found by** an independent check of clients' records against the promises.
 
 **How it showed.** A pipe's holder was cut off while the arbiter was down, and its only writer's `dup` was refused. After the healing that writer closed in good order, and about one time in three the reader was told of a lost writer.

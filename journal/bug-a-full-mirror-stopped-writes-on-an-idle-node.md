@@ -1,5 +1,7 @@
 # A backlog on a mirror's node stopped a byte on an idle one
 
+Status: fixed
+
 **Found by** an independent test of the core on real nodes.
 
 **How it showed.** 33 MiB lay unread on one node. On another, idle node, the same user's write of one byte to an empty pipe waited for as long as they did, with three more nodes idle.

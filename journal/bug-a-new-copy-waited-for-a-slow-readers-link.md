@@ -1,5 +1,7 @@
 # A new copy waited for a slow reader's link
 
+Status: fixed
+
 **Found by** the simulator, with faults that last.
 
 **How it showed.** A standby fell silent, and its holder made the new copy on a reader's node, whose link was slow. The saved bytes had one copy for over 10 s beside idle, healthy nodes. In a scenario, the holder's death 5 s after the standby's lost all 500,000 of them.

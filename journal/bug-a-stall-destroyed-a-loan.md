@@ -1,5 +1,7 @@
 # A stall destroyed what an idle sharer had borrowed
 
+Status: partly fixed
+
 **Found by** an independent check of clients' records against the promises.
 
 **How it showed.** A sharer of a FIFO had given it to `select`, and never read. It was stopped for 3 s, in which another sharer read a later write. When it closed, the 1,000 bytes that it had borrowed were gone, and could not be recovered.

@@ -1,5 +1,7 @@
 # One writer behind a wrong MTU stopped a FIFO for all
 
+Status: fixed
+
 **Found by** an independent test of the limits on real nodes.
 
 **How it showed.** Under a `give-up` of 60 s, one writer's node passed only small packets. The reader on the holder's node closed. No write of a healthy writer was saved until the faulty node was given up, and no status said why.

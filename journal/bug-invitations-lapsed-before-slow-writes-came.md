@@ -1,5 +1,7 @@
 # Invitations lapsed before slow writes came
 
+Status: fixed
+
 **Found by** an independent test of the core on real nodes.
 
 **How it showed.** Three writers sent 4 MiB at a time to a FIFO over slow links, with no fault. None was saved in 40 s, while the reader waited.

@@ -1,5 +1,7 @@
 # Many duplicates at once aborted a node
 
+Status: fixed
+
 **Found by** an independent test of the limits on real nodes.
 
 **How it showed.** 7,000 threads of one ordinary program each duplicated its end of a FIFO. The node's loop stood still for over 10 s, and its watchdog aborted it.

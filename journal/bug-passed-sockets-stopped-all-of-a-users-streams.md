@@ -1,5 +1,7 @@
 # Passed sockets stopped all of a user's streams
 
+Status: fixed
+
 **Found by** an independent test of the core on real nodes.
 
 **How it showed.** Sockets that were passed to a worker took its user to twice `quota-streams` on that node. From then on no stream of that user there took even one byte.

@@ -1,5 +1,7 @@
 # Slow peers filled the room for huge frames
 
+Status: fixed
+
 **Found by** an independent test of the limits on real nodes.
 
 **How it showed.** Three nodes on links of 4 Mbit/s each sent six writes of 4 MiB to a fourth. A write of 200 kB from a healthy node to that one waited for 37 s.

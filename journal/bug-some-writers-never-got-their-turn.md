@@ -1,5 +1,7 @@
 # Some writers never got their turn at a full inbox
 
+Status: fixed
+
 **Found by** an independent test of the core on real nodes.
 
 | how it showed | cause | fix | test |

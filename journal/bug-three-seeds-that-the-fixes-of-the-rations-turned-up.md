@@ -1,5 +1,7 @@
 # Three seeds that the fixes of the rations turned up
 
+Status: partly fixed
+
 **Found by** the simulator. Each fix gives some seeds another run, and three of the 18,000 that the checks run then failed. None loses or repeats a byte, and in none does the changed code make the error.
 
 | seed | what happens | state |
