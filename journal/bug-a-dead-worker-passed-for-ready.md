@@ -22,4 +22,7 @@ Status: fixed. Tests: the first four of `services::exits`, and `services::update
 
 To report the worker as retiring would have needed no change of the leader. But the leader would then hear of no failure, so a trial would begin again for ever, and a crash loop would have no pause. A worker says so only to a later leader, which has missed its words.
 
+**What failed.** At first a retiring worker waited only for leftovers that still had their connection. An independent test of this fix ran `tee >(store) | wc -c`, and an update killed `store` after its client had been answered.
+It now waits for every leftover, as it did before there were any: `services::exits::and_a_retirement_waits_for_it`.
+
 **Cost.** A daemon that a server has started in a session of its own now ends with that server. A worker with leftovers does not move, as one with a background never did. One field in a worker's state, in protocol 51.

@@ -1,5 +1,6 @@
 //! The runs of a worker's program that have answered their connections and exited, while what they have left running
 //! still has their standard error or input. Those streams are served on, and the worker takes its next connection.
+//! A worker that retires waits for them as for a connection, since they may still be storing what a client has sent.
 
 use driftline_core::{CallError, CallId, Reply, Request};
 use driftline_node::program::Context;
@@ -13,11 +14,6 @@ use super::line::Line;
 pub(super) struct Leftovers(pub Vec<Job>);
 
 impl Leftovers {
-    /// Whether some client's bytes may yet be read.
-    pub fn have_connections(&self) -> bool {
-        self.0.iter().any(Job::has_connection)
-    }
-
     /// A job ignores the calls that are not its own, and a connection that is reset is no news.
     pub fn completed(&mut self, call: CallId, result: &Result<Reply, CallError>) {
         self.0.iter_mut().for_each(|job| _ = job.completed(call, result.clone()));

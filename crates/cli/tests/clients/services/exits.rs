@@ -9,6 +9,7 @@ crate::tests! {
     a_crashed_server_is_replaced_while_a_slow_client_takes_its_bytes,
     and_though_it_has_left_a_child_in_another_group,
     a_background_task_keeps_its_streams_and_not_the_worker,
+    and_a_retirement_waits_for_it,
     a_server_that_has_closed_its_port_is_not_healthy,
     clients_wait_through_the_exits_of_a_server_that_limits_its_requests,
     a_server_that_exits_with_0_at_its_deadline_resets_half_an_answer,
@@ -22,11 +23,12 @@ def talk(client):
     with client:
         order = client.recv(99)
         if order == b'download':
-            client.settimeout(1)
+            client.settimeout(2)
             try:
                 while True: client.send(bytes(65536))
             except TimeoutError: open('full', 'w')
-            threading.Event().wait()
+            client.settimeout(None)
+            while True: client.send(bytes(65536))
         if order == b'detach': subprocess.Popen(['sleep', '1000'], start_new_session=True)
         if order == b'close': listener.shutdown(socket.SHUT_RDWR); listener.close()
         if order == b'crash': os.kill(os.getpid(), 9)
@@ -100,6 +102,19 @@ fn a_background_task_keeps_its_streams_and_not_the_worker() {
         fs::remove_file(rig.0.dir().join("go")).unwrap();
         ok(&rig, "service remove echo");
     }
+}
+
+fn and_a_retirement_waits_for_it() {
+    const HOOK: &str = "read job; echo taken
+(until [ -e go ]; do sleep 0.1; done; echo $job >stored) </dev/null >/dev/null &";
+    let rig = start(3, ArbiterKind::Embedded);
+    let (door, dir) = (serve_one(&rig, "", &["sh", "-c", HOOK]), rig.0.dir());
+    assert_eq!(exchange(door, "job\n").unwrap(), "taken\n");
+    ok(&rig, "service update echo -- cat");
+    assert!(workers(&rig).contains(&"1 retiring".to_owned()), "{:?}", workers(&rig));
+    fs::write(dir.join("go"), "").unwrap();
+    eventually("its job", || fs::read(dir.join("stored")).ok().filter(|it| it == b"job\n"));
+    eventually("it retires", || (workers(&rig).len() == 1).then_some(()));
 }
 
 fn a_server_that_has_closed_its_port_is_not_healthy() {
