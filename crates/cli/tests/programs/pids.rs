@@ -63,6 +63,34 @@ fn a_lines_own_ended_child_is_gone_though_another_line_has_its_pid() {
     holder.finish().expect(0, &[]);
 }
 
+/// Skips the forks that would get a line to this pid. The node looks at a line's pids when that asks about one.
+fn skip_to(pid: &str) -> String {
+    format!("echo $(({pid})) >/proc/sys/kernel/ns_last_pid; : & wait $!; kill -0 $! 2>/dev/null")
+}
+
+#[test]
+fn a_line_finds_a_living_process_though_it_gave_that_pid_out_long_ago() {
+    let rig = Rig::new();
+    let line = format!("{}; sleep 600 & echo $!; cat; kill $!", skip_to("10000"));
+    let mut holder = rig.start("", &line);
+    let (pid, [low, high]) = (holder.read_line(), ["400", "20000"].map(skip_to));
+    rig.start("", &format!("{low}; {high}; kill -0 {pid}")).finish().expect(0, &[]);
+    holder.finish().expect(0, &[]);
+}
+
+#[test]
+fn its_own_job_stays_ended_after_many_forks_and_a_move() {
+    let rig = with_another_machine();
+    let (near, far) = (skip_to("$job % 20000 + 400"), skip_to("$job % 20000 + 5000"));
+    let line = format!(
+        "sleep 600 & job=$!; {near}; kill $job; wait; {far}; echo ended; read; kill -0 $job"
+    );
+    let mut job = rig.start("", &line);
+    assert_eq!(job.read_line(), "ended");
+    rig.ok(&rig.move_command("sleep"));
+    job.finish().expect(1, &["No such process"]);
+}
+
 #[test]
 fn any_program_finds_the_processes_of_other_lines_and_of_plain_shells() {
     let rig = Rig::new();

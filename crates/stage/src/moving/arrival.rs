@@ -172,7 +172,7 @@ impl Warden {
             self.stdin = Stdin::restored(place, self.cell.processes()?)?;
         }
         self.cell.set_last_pid(tree.pids.last);
-        self.pids.given = tree.pids;
+        self.pids.given = tree.pids.clone();
         if self.twin.is_none() {
             self.twin = locks::Venue::visit(tree, self)?;
         }

@@ -170,7 +170,7 @@ impl Warden {
         let parked = self.threads.plan_twins()?;
         let tree = Tree {
             root: root.as_raw_pid(),
-            pids: self.pids.look()?,
+            pids: self.pids.look()?.clone(),
             stream_names: self.plumbing.names(),
             clocks: self.threads.clocks.read(),
             raw_lead: self.past.raw_lead(),

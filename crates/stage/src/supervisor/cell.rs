@@ -166,9 +166,7 @@ impl Cell {
 
     /// Scripts name temporary files after their pid, so stages must not have the same one. The adopter comes first.
     pub fn scatter_pids(&self, key: u64) {
-        let max = fs::read_to_string("/proc/sys/kernel/pid_max").ok();
-        let max = max.and_then(|max| max.trim().parse().ok()).unwrap_or(0).max(32_768);
-        self.set_last_pid(first_pid(key, max) as i32 - 2);
+        self.set_last_pid(first_pid(key, pid_limit() as u64) as i32 - 2);
     }
 
     pub fn set_last_pid(&self, pid: i32) {
@@ -315,6 +313,12 @@ impl Cell {
 /// The latest that the caller's namespace has given out.
 pub(crate) fn last_pid() -> io::Result<i32> {
     fs::read_to_string(LAST_PID)?.trim().parse().map_err(io::Error::other)
+}
+
+/// Where the pids of the caller's namespace run out.
+pub(crate) fn pid_limit() -> i32 {
+    let max = fs::read_to_string("/proc/sys/kernel/pid_max").ok();
+    max.and_then(|max| max.trim().parse().ok()).unwrap_or(0).max(32_768)
 }
 
 /// A permutation of the pids that the kernel uses again and again, which leaves the lowest for CRIU. It steps by the

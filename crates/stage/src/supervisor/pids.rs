@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use driftline_codec::Since;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,11 @@ pub(super) const RULES: [Rule; 2] =
 const HIGHEST_PID: i32 = 1 << 22;
 /// No stage uses all pids up in this time.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A number that the stage has given out may be a lock holder's too, and no call says which process it means. So the
+/// stage counts few as its own: this many of the latest, which covers each process that lives between two looks.
+const LATEST: i32 = 1024;
+/// And those of this many processes that a look has found, and that have ended since. A script may ask long afterwards.
+const SEEN_MAX: usize = 4096;
 
 pub(crate) struct Pids {
     pub given: GivenPids,
@@ -36,11 +42,14 @@ pub(crate) struct Pids {
 }
 
 /// The pids that the stage's namespace has given out. It moves with the program.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct GivenPids {
     pub last: i32,
     /// How often they have run out, and begun again from below.
     laps: u8,
+    /// The processes that looks have found. The last are those of the latest look.
+    #[serde(with = "Since::<51>")]
+    seen: Vec<i32>,
 }
 
 pub(super) enum Judgement {
@@ -71,10 +80,13 @@ impl Pids {
     }
 
     /// The program must have begun.
-    pub fn look(&mut self) -> io::Result<GivenPids> {
-        self.given.advance(cell::last_pid()?);
+    pub fn look(&mut self) -> io::Result<&GivenPids> {
+        let last = cell::last_pid()?;
+        if last != self.given.last || self.given.seen.is_empty() {
+            self.given.advance(last, cell::numbers(fs::read_dir("/proc")?).collect());
+        }
         self.looked_at = Instant::now();
-        Ok(self.given)
+        Ok(&self.given)
     }
 
     pub fn look_if_due(&mut self) {
@@ -85,17 +97,22 @@ impl Pids {
 }
 
 impl GivenPids {
-    fn advance(&mut self, last: i32) {
-        *self = Self { last, laps: self.laps.saturating_add((last < self.last).into()) };
+    fn advance(&mut self, last: i32, living: BTreeSet<i32>) {
+        (self.last, self.laps) = (last, self.laps.saturating_add((last < self.last).into()));
+        self.seen.retain(|pid| !living.contains(pid));
+        self.seen.drain(..self.seen.len().saturating_sub(SEEN_MAX));
+        self.seen.extend(living);
     }
 
-    fn include(self, pid: i32, first: i32) -> bool {
+    /// Whether the pid counts as the stage's own. They run out at `limit`.
+    fn include(&self, pid: i32, first: i32, limit: i32) -> bool {
+        let later_ones = if pid <= self.last {
+            (self.laps > 0 || pid >= first).then_some(self.last - pid)
+        } else {
+            (self.laps > 0 && pid < limit).then(|| limit - pid + self.last - cell::LOWEST_PID)
+        };
         pid >= cell::LOWEST_PID
-            && match self.laps {
-                0 => (first..=self.last).contains(&pid),
-                1 => pid >= first || pid <= self.last,
-                _ => true,
-            }
+            && (later_ones.is_some_and(|it| it < LATEST) || self.seen.contains(&pid))
     }
 }
 
@@ -131,7 +148,7 @@ impl Warden {
         self.find_on_machine(pid).map_or(otherwise, Judgement::Lives)
     }
 
-    /// Whether the pid can only have come from outside the stage. A process of its own has ended, whoever else has that number.
+    /// Whether the pid may have come from outside the stage. A recent process of its own has ended, whoever else has that number.
     pub(super) fn is_foreign(&mut self, pid: i32, call: &Call) -> bool {
         let namespace = |who: &str| fs::read_link(format!("/proc/{who}/ns/pid")).ok();
         // While a program arrives, the only processes are CRIU's.
@@ -140,7 +157,7 @@ impl Warden {
         (cell::LAST_SERVER + 1..=HIGHEST_PID).contains(&pid)
             && pid != root.group.as_raw_pid()
             && !Path::new(&format!("/proc/{pid}")).exists()
-            && self.pids.look().is_ok_and(|it| !it.include(pid, root.pid.as_raw_pid()))
+            && self.pids.look().is_ok_and(|it| !it.include(pid, root.pid.as_raw_pid(), cell::pid_limit()))
             && namespace(&call.thread.0.to_string()).is_none_or(|it| Some(it) == namespace("self"))
     }
 
@@ -196,21 +213,32 @@ fn numbers(status: &str, name: &str) -> Vec<u32> {
 mod tests {
     use super::*;
 
+    const LIMIT: i32 = 32_768;
+
     #[test]
-    fn a_pid_stays_the_stages_own_however_often_they_run_out() {
+    fn only_the_latest_pids_are_the_stages_own_however_often_they_run_out() {
         let mut given = GivenPids::default();
         for (last, expected) in [
             (2000, [false, false, true, false]),
-            (400, [true, false, true, true]),
-            (1200, [true, true, true, true]),
-            (320, [true, true, true, true]),
+            (400, [true, false, false, true]),
+            (1300, [true, true, false, false]),
+            (320, [false, false, false, true]),
         ] {
-            given.advance(last);
-            assert_eq!(
-                [350, 999, 1500, 9000].map(|pid| given.include(pid, 1000)),
-                expected,
-                "{last}"
-            );
+            given.advance(last, BTreeSet::new());
+            let own = [350, 999, 1500, 32_700].map(|pid| given.include(pid, 1000, LIMIT));
+            assert_eq!(own, expected, "{last}");
         }
+    }
+
+    #[test]
+    fn a_lasting_process_is_remembered_until_many_others_have_ended_after_it() {
+        let mut given = GivenPids::default();
+        given.advance(1001, [1000, 1001].into());
+        for last in 3000..3000 + SEEN_MAX as i32 {
+            assert!(given.include(1001, 1000, LIMIT));
+            given.advance(last, [1000, last].into());
+        }
+        given.advance(20_000, [1000].into());
+        assert_eq!([1000, 1001].map(|pid| given.include(pid, 1000, LIMIT)), [true, false]);
     }
 }
