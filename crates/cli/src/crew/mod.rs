@@ -309,6 +309,10 @@ impl Crew {
         self.home.info().map(|it| it.declared_paths).unwrap_or_default()
     }
 
+    pub fn is_being_drained(&self) -> bool {
+        self.home.info().is_ok_and(|it| it.identity.duty.is_leaving())
+    }
+
     /// Whether this command's own node is drained, and `node` is on another machine.
     pub fn is_remote(&self) -> bool {
         !self.home.is_local

@@ -180,6 +180,75 @@ fn or_if_one_of_its_programs_is_killed_but_not_if_that_only_fails() {
     }
 }
 
+/// Until so many writers of `jobs` wait for its first reader.
+fn await_writers(rig: &Rig, count: usize) {
+    eventually("the writers wait", || {
+        let all = rig.list("streams");
+        all.iter().any(|it| {
+            it.to_string().contains("no-reader") && it["writers"].as_array().unwrap().len() == count
+        })
+    });
+}
+
+#[test]
+fn a_writer_starts_only_once_it_has_a_reader_which_then_gets_even_an_empty_end() {
+    let rig = Rig::new();
+    let writer = rig.start("--stdout-fifo jobs", ": >began");
+    await_writers(&rig, 1);
+    assert!(!rig.path().join("began").exists());
+    assert_eq!(rig.start("--stdin-fifo jobs", "cat").finish().expect(0, &[]), "");
+    writer.finish().expect(0, &[]);
+}
+
+#[test]
+fn one_that_is_ended_before_then_leaves_no_trace_for_the_next_run() {
+    let rig = Rig::new();
+    for signal in [Signal::TERM, Signal::KILL] {
+        let earlier = rig.start("--stdout-fifo jobs", "no-such-command");
+        await_writers(&rig, 1);
+        earlier.signal(signal);
+        earlier.finish().expect(128 + signal.as_raw(), &[]);
+        eventually("its process has gone", || rig.list("ps").is_empty());
+        let reader = rig.start("--stdin-fifo jobs", "wc -l");
+        reader.await_said(&["started on"], 1);
+        rig.start("--stdout-fifo jobs", "seq 1000").finish().expect(0, &[]);
+        assert_eq!(reader.finish().expect(0, &[]), "1000\n");
+    }
+}
+
+#[test]
+fn a_second_writer_does_not_hide_the_death_of_the_first() {
+    let rig = Rig::new();
+    let dying = rig.start("--stdout-fifo jobs", "kill -9 $$");
+    await_writers(&rig, 1);
+    let writer = rig.start("--stdout-fifo jobs", "echo whole");
+    await_writers(&rig, 2);
+    let reader = rig.start("--stdin-fifo jobs", "cat");
+    assert_eq!(reader.finish().expect(125, &["a writer was lost"]), "whole\n");
+    dying.finish().expect(137, &[]);
+    writer.finish().expect(0, &[]);
+}
+
+#[test]
+fn two_lines_may_each_write_what_the_other_reads() {
+    let rig = Rig::new();
+    let echo = rig.start("--stdin-fifo there --stdout-fifo back", "head -n 1");
+    let asker = rig.start("--stdin-fifo back --stdout-fifo there", "echo word; cat >heard");
+    [echo, asker].into_iter().for_each(|it| _ = it.finish().expect(0, &[]));
+    assert_eq!(std::fs::read_to_string(rig.path().join("heard")).unwrap(), "word\n");
+}
+
+#[test]
+fn a_writer_that_awaits_its_reader_holds_up_no_drain() {
+    let rig = Rig::new();
+    let mut command = rig.command("run --stdout-fifo jobs");
+    let writer = Job::start(command.env("DRIFTLINE_SOCKET", "cluster/sockets/n0.clients").arg("seq 3"));
+    await_writers(&rig, 1);
+    rig.ok("drain n0");
+    assert_eq!(rig.start("--stdin-fifo jobs", "cat").finish().expect(0, &[]), numbers(3));
+    writer.finish().expect(0, &[]);
+}
+
 /// Makes one read once it is told to, and passes on what it gets.
 const SIP: &str = "
 import ctypes, os, signal, time

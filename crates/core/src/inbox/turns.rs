@@ -103,6 +103,10 @@ impl Turns {
         late.map(|(reference, size, _)| (reference, size)).collect()
     }
 
+    pub fn size_if_waiting(&self, reference: ReferenceId) -> Option<u64> {
+        self.waiting.iter().find(|it| it.0 == reference).map(|it| it.1)
+    }
+
     pub fn size_if_called(&self, reference: ReferenceId) -> Option<u64> {
         self.called.iter().find(|it| it.0 == reference).map(|it| it.1)
     }

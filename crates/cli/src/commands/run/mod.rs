@@ -5,6 +5,7 @@ mod calling_shell;
 mod demand;
 mod detached;
 pub mod exec;
+mod fifo_ends;
 mod first_program;
 mod foreground;
 mod fragments;
