@@ -169,11 +169,22 @@ fn nor_if_it_has_only_failed() {
     assert_eq!(bash(&Rig::new(), script).finish().expect(0, &["Killed"]), "run\n");
 }
 
-/// Expected to fail: only the node finds that out, and a stage that cannot start counts as lost.
 #[test]
-#[should_panic(expected = "it has another status")]
-fn a_script_whose_interpreter_is_missing_is_not_found() {
-    let script = "echo '#!/nowhere' >script; chmod +x script; driftline exec ./script; echo $?";
-    let status = bash(&Rig::new(), script).finish().stdout;
-    assert_eq!(status, b"127\n", "it has another status");
+fn a_program_whose_interpreter_cannot_be_run_fails_as_under_env() {
+    let rig = Rig::new();
+    for (make, status) in [
+        ("echo '#!/nowhere' >program", 127),
+        (r"printf '#!/bin/sh\r\n' >program", 127),
+        ("echo '#!/nowhere' >inner; chmod +x inner; echo '#! ./inner -x' >program", 127),
+        ("echo 'int main() {}' | cc -xc - -Wl,--dynamic-linker=/nowhere -o program", 127),
+        ("echo '#!/etc/passwd' >program", 126),
+        ("echo '#!./program' >program", 126),
+        (r"printf '#! /bin/sh -e\nexit 3' >program", 3),
+        (r"printf '#!\nexit 3' >program", 3),
+    ] {
+        let script = format!(
+            "{make}; chmod +x program; env ./program; echo $?; driftline exec ./program; echo $?"
+        );
+        assert_eq!(bash(&rig, &script).finish().expect(0, &[]), format!("{status}\n").repeat(2));
+    }
 }

@@ -1,11 +1,16 @@
 //! `driftline exec`.
 
 use std::ffi::{OsStr, OsString};
+use std::fs::File;
+use std::io::Read;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::{env, io, process};
 
 use anyhow::{Error, Result};
+use object::Endianness;
+use object::elf::{EM_AARCH64, EM_X86_64, FileHeader64};
+use object::read::elf::{FileHeader, ProgramHeader};
 use rustix::fs::{Access, access};
 use rustix::io::Errno;
 
@@ -19,6 +24,12 @@ const CANNOT_RUN: u8 = 126;
 const NOT_FOUND: u8 = 127;
 /// Where the C library looks for a program if there is no `PATH`.
 const DEFAULT_PATH: &str = "/bin:/usr/bin";
+/// The kernel reads no more of a script's first line.
+const FIRST_LINE_BYTES: usize = 256;
+/// Linkers put the name of a program's loader right after its headers.
+const HEAD_BYTES: u64 = 4096;
+/// The kernel follows five scripts, to a program and its loader.
+const CHAIN_MAX: usize = 7;
 
 /// Run one program on some node, with no shell: a launcher for CMake and ninja
 ///
@@ -72,8 +83,14 @@ fn quoted(word: &[u8]) -> Vec<u8> {
 /// Fails as `execvp` would. A stage goes only where it has its caller's program.
 fn check_runnable(program: &OsStr) -> Result<(), Errno> {
     let check = |path: &Path| {
-        access(path, Access::EXEC_OK)?;
-        if path.is_file() { Ok(()) } else { Err(Errno::ACCESS) }
+        let mut path = path.to_owned();
+        for _ in 0..CHAIN_MAX {
+            access(&path, Access::EXEC_OK)?;
+            path.is_file().then_some(()).ok_or(Errno::ACCESS)?;
+            let Some(interpreter) = interpreter_of(&path) else { return Ok(()) };
+            path = interpreter;
+        }
+        Err(Errno::LOOP)
     };
     if program.is_empty() || program.as_bytes().contains(&b'/') {
         return check(program.as_ref());
@@ -85,4 +102,23 @@ fn check_runnable(program: &OsStr) -> Result<(), Errno> {
         .into_iter()
         .find(|it| tries.contains(it))
         .unwrap_or(Err(Errno::NOENT))
+}
+
+/// The file that the kernel needs to run this one: a script's interpreter, or a program's loader.
+fn interpreter_of(path: &Path) -> Option<PathBuf> {
+    let mut head = Vec::new();
+    File::open(path).ok()?.take(HEAD_BYTES).read_to_end(&mut head).ok()?;
+    let name = if let Some(rest) = head.strip_prefix(b"#!") {
+        let line = rest.split(|it| b"\n\0".contains(it)).next()?;
+        let name = line.split(|it| b" \t".contains(it)).find(|it| !it.is_empty())?;
+        (name.len() < FIRST_LINE_BYTES - b"#!".len()).then_some(name)?
+    } else {
+        let header = FileHeader64::<Endianness>::parse(&*head).ok()?;
+        // An emulator has its own place for another machine's loader.
+        let own = if cfg!(target_arch = "aarch64") { EM_AARCH64 } else { EM_X86_64 };
+        let endian = header.endian().ok().filter(|&it| header.e_machine(it) == own)?;
+        let mut parts = header.program_headers(endian, &*head).ok()?.iter();
+        parts.find_map(|it| it.interpreter(endian, &*head).ok()?)?
+    };
+    Some(OsStr::from_bytes(name).into())
 }
