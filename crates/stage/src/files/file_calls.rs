@@ -141,7 +141,7 @@ impl FileCalls {
             // The user must not learn what a set-user-ID program writes.
             let is_users = |_: &_| user.confined_ids().is_none_or(|ids| call.has_only(ids));
             match path_at(call, place).filter(is_users) {
-                None => self.is_partial = true,
+                None => self.is_partial |= call.is_waiting(),
                 Some(path) if self.is_remapped => changes.push((path, Change::Modified)),
                 Some(path) => changes
                     .extend(user.with_file_rights(|| Self::resolve(path, flags, call.thread))),
@@ -185,22 +185,22 @@ impl FileCalls {
     }
 }
 
-/// An absolute path. `None` if the thread may not be looked into.
+/// An absolute path. `None` if the thread may not be looked into, or has left the call.
 pub(crate) fn path_at(call: &Call, (directory, path): Place) -> Option<PathBuf> {
     let (thread, path) = (call.thread.0, string_at(call.thread, call.arguments[path])?);
     let link = match directory.map(|index| call.arguments[index] as i32) {
-        _ if path.is_absolute() => return Some(path),
+        _ if path.is_absolute() => return call.is_waiting().then_some(path),
         None | Some(libc::AT_FDCWD) => format!("/proc/{thread}/cwd"),
         Some(number) => format!("/proc/{thread}/fd/{number}"),
     };
-    Some(fs::read_link(link).ok()?.join(path))
+    Some(fs::read_link(link).ok()?.join(path)).filter(|_| call.is_waiting())
 }
 
 /// For a thread that sleeps in a call. `None` unless that opens a file.
 pub(crate) fn opened_path(thread: Thread, call: &SystemCall) -> Option<PathBuf> {
     let (number, [one, two, three]) = (call.number, call.arguments);
-    let call =
-        Call { id: 0, thread, is_32_bit: false, number, arguments: [one, two, three, 0, 0, 0] };
+    let arguments = [one, two, three, 0, 0, 0];
+    let call = Call { id: 0, thread, is_32_bit: false, number, arguments, listener: None };
     let (Effect::Open(place, _) | Effect::OpenIndirectly(place, _) | Effect::Write(place, _)) =
         effect_of(&call)?
     else {

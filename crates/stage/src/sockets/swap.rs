@@ -32,6 +32,7 @@ pub(super) fn swap(call: &Call, on: &Listener, old: &OwnedFd, new: &OwnedFd) -> 
             let info = call.thread.text(&format!("fdinfo/{number}"));
             for entry in info.lines().filter_map(|it| Entry::parse(it, file.st_ino, file.st_dev)) {
                 let poller = duplicate(process.0, number)?;
+                call.is_waiting().then_some(()).ok_or(Errno::SRCH)?;
                 in_child(None, || entry.exchange([&poller, old, new]))?;
             }
         }

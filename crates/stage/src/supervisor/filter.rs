@@ -11,7 +11,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock, Weak};
 
 use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, sock_filter};
 use rustix::event::PollFlags;
@@ -54,7 +54,7 @@ pub(crate) enum When {
 }
 
 /// Where the calls are heard.
-pub(crate) struct Listener(pub OwnedFd);
+pub(crate) struct Listener(pub Arc<OwnedFd>);
 
 /// Gives the `Listener`, once the command has been spawned.
 pub(crate) struct Promise(Leash);
@@ -67,6 +67,8 @@ pub(crate) struct Call {
     pub is_32_bit: bool,
     pub number: i64,
     pub arguments: [u64; 6],
+    /// `None` if it was not heard, but found in a sleeping thread.
+    pub listener: Option<Weak<OwnedFd>>,
 }
 
 /// Whether the stage's program has this filter.
@@ -244,7 +246,7 @@ impl Promise {
         unsafe {
             libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS, SYNC_WAKE_UP)
         };
-        Ok(Some(Listener(listener)))
+        Ok(Some(Listener(listener.into())))
     }
 }
 
@@ -256,7 +258,8 @@ impl Listener {
         self.request(libc::SECCOMP_IOCTL_NOTIF_RECV, &mut heard).ok()?;
         let (thread, number) = (Thread(heard.pid.cast_signed()), heard.data.nr.into());
         let is_32_bit = heard.data.arch != ARCHITECTURE;
-        Some(Call { id: heard.id, thread, is_32_bit, number, arguments: heard.data.args })
+        let (arguments, listener) = (heard.data.args, Some(Arc::downgrade(&self.0)));
+        Some(Call { id: heard.id, thread, is_32_bit, number, arguments, listener })
     }
 
     /// With `None` the kernel makes the call as usual.
@@ -320,32 +323,76 @@ impl AsFd for Listener {
     }
 }
 
-/// Each of these is about a socket, and `bind` and `connect` have an address too.
 impl Call {
+    /// Whether the thread is still in this call. Only then was all that has been read of it so far the call's: a
+    /// signal may have ended that, and a kill lets another process take the thread's number.
+    pub fn is_waiting(&self) -> bool {
+        let is_valid = |it| Listener(it).request(libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &mut { self.id }).is_ok();
+        self.listener.as_ref().is_none_or(|it| it.upgrade().is_some_and(is_valid))
+    }
+
     /// Whether the caller has no rights but those of this user and group. Any other's calls must be left
     /// alone: a user who declares the path of a server that `su` trusts must not get to answer in its place.
     pub fn has_only(&self, ids: [u32; 2]) -> bool {
-        crate::moving::parking::has_only(self.thread, ids)
+        crate::moving::parking::has_only(self.thread, ids) && self.is_waiting()
     }
 
+    /// For a call on a socket. `bind` and `connect` have an address too.
     pub fn socket(&self) -> Option<OwnedFd> {
-        duplicate(self.thread.first()?.0, self.descriptor()).ok()
+        duplicate(self.thread.first()?.0, self.descriptor()).ok().filter(|_| self.is_waiting())
     }
 
     pub fn address(&self) -> Option<Name> {
         let size = Some(self.arguments[2] as u32).filter(|size| (2..=128).contains(size))?;
         let bytes = self.thread.read(self.arguments[1], size as usize)?;
-        Some(Name::parse(&bytes))
+        self.is_waiting().then(|| Name::parse(&bytes))
     }
 
     /// The absolute form of an address that is a path.
     pub fn path(&self) -> Option<PathBuf> {
         let Name::Path(path) = self.address()? else { return None };
         let directory = std::fs::read_link(format!("/proc/{}/cwd", self.thread.0)).ok()?;
-        Some(directory.join(OsStr::from_bytes(&path)))
+        self.is_waiting().then(|| directory.join(OsStr::from_bytes(&path)))
     }
 
     fn descriptor(&self) -> i32 {
         self.arguments[0] as i32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Stdio;
+
+    use rustix::event::{PollFd, poll};
+
+    use super::*;
+
+    /// Before Linux 5.19 a signal can end a call so, while its thread lives on with the same memory.
+    #[test]
+    fn nothing_is_read_of_a_call_that_has_ended() {
+        let script = "import socket, sys
+own = socket.socket(socket.AF_UNIX); name = b'nowhere'
+own.connect_ex(name); sys.stdin.read()";
+        let mut command = Command::new("/usr/bin/python3");
+        command.args(["-Sc", script]).env("HOME", "/").stdin(Stdio::piped());
+        // SAFETY: the closure only makes a system call.
+        unsafe { command.pre_exec(|| Ok(set_no_new_privs(true)?)) };
+        let promise = install_in(&mut command, &[(libc::SYS_connect, When::Always)], true).unwrap();
+        let mut child = command.spawn().unwrap();
+        drop(command);
+        let calls = promise.redeem().unwrap().unwrap();
+        poll(&mut [PollFd::new(&calls, PollFlags::IN)], None).unwrap();
+        let call = calls.receive().unwrap();
+        let found = || {
+            let path = file_calls::path_at(&call, (None, 1));
+            [call.socket().is_some(), call.address().is_some(), call.path().is_some(), path.is_some()]
+        };
+
+        assert_eq!(found(), [true; 4]);
+        calls.answer(&call, Some(Err(Errno::NOENT.into())));
+        assert_eq!(found(), [false; 4]);
+        child.stdin = None;
+        assert!(child.wait().unwrap().success());
     }
 }

@@ -96,7 +96,7 @@ impl Owners {
                     )
                 }
             };
-            let file = file_to_change(call)?;
+            let file = file_to_change(call).filter(|_| call.is_waiting())?;
             let files =
                 [file.as_fd(), calls.as_fd()].into_iter().chain(memory.iter().map(AsFd::as_fd));
             self.socket.send_now(&errand, &Vec::from_iter(files)).ok()
@@ -171,7 +171,8 @@ fn make_call(
     make: impl FnOnce(&OwnedFd) -> io::Result<i64> + Send + 'static,
 ) -> io::Result<()> {
     let [file, calls] = <[_; 2]>::try_from(passed).map_err(|_| Errno::BADF)?;
-    let (calls, spare) = (Listener(calls.try_clone()?), Listener(calls));
+    let calls = Listener(calls.into());
+    let spare = Listener(calls.0.clone());
     let begun = thread::Builder::new().spawn(move || {
         // The stage's own file systems have no such id, and the kernel says so in the usual words.
         let is_unmapped = |error: &io::Error| error.raw_os_error() == Some(libc::EOVERFLOW);

@@ -130,7 +130,7 @@ impl Warden {
             }
             Judgement::Unknown => {}
         }
-        if self.pids.unknown == UnknownPids::Fail && !is_jvms_cleanup(call) {
+        if self.pids.unknown == UnknownPids::Fail && !is_jvms_cleanup(call) && call.is_waiting() {
             let is_repeated = !self.pids.guessed.insert(pid);
             if is_repeated || self.pids.guessed.len() == 1 {
                 self.tell(&FromWarden::GuessedPid { pid, is_repeated })?;

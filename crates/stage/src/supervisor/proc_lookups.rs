@@ -68,7 +68,7 @@ impl Warden {
             }
             Judgement::Unknown => false,
         };
-        self.tell(&FromWarden::CannotShowPid { pid, is_found })
+        if call.is_waiting() { self.tell(&FromWarden::CannotShowPid { pid, is_found }) } else { Ok(()) }
     }
 
     /// The pids that the caller is to pick from a listing of all processes. No system call names those.

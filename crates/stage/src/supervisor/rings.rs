@@ -59,7 +59,7 @@ impl Warden {
         let ([_, request, device, is_for_writes, ..], thread) = (call.arguments, call.thread);
         let refuse = |error: Errno| Ok(Some(Err(error.into())));
         if call.number != libc::SYS_close {
-            mark_confined(thread);
+            mark_confined(call);
             return Ok(None);
         } else if self.rings.allowed == RingUse::Never
             || filter::is_sandboxed(&thread.text("status"))
@@ -81,7 +81,8 @@ impl Warden {
             }))),
             HAND_OVER
                 if let Some((_, memory)) = self.rings.made.take_if(|it| it.0 == thread)
-                    && self.has_stdout(thread, device) =>
+                    && self.has_stdout(thread, device)
+ && call.is_waiting() =>
             {
                 self.leash.send_now(&FromWarden::Ring { thread: thread.0 }, &[memory.as_fd()])?;
                 Ok(Some(Ok(0)))
@@ -151,10 +152,10 @@ fn make_memory() -> io::Result<OwnedFd> {
 }
 
 /// The file `mem` stays with the memory that it was opened for, so a program that another thread begins meanwhile is safe.
-fn mark_confined(thread: Thread) -> Option<()> {
-    let place = |name| format!("/proc/{}/{name}", thread.0);
+fn mark_confined(call: &Call) -> Option<()> {
+    let place = |name| format!("/proc/{}/{name}", call.thread.0);
     let memory = File::options().read(true).write(true).open(place("mem")).ok()?;
-    let maps = fs::read(place("maps")).ok()?;
+    let maps = fs::read(place("maps")).ok().filter(|_| call.is_waiting())?;
     let is_data = |it: &Mapping| it.access == "rw-p" && it.path.ends_with(preload::FILE_NAME);
     for Mapping { range, .. } in Mapping::all_in(&maps).filter(is_data) {
         let mut data = vec![0; (range.end - range.start).min(DATA_BYTES_MAX) as usize];
