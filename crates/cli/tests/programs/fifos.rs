@@ -242,7 +242,8 @@ fn two_lines_may_each_write_what_the_other_reads() {
 fn a_writer_that_awaits_its_reader_holds_up_no_drain() {
     let rig = Rig::new();
     let mut command = rig.command("run --stdout-fifo jobs");
-    let writer = Job::start(command.env("DRIFTLINE_SOCKET", "cluster/sockets/n0.clients").arg("seq 3"));
+    let writer =
+        Job::start(command.env("DRIFTLINE_SOCKET", "cluster/sockets/n0.clients").arg("seq 3"));
     await_writers(&rig, 1);
     rig.ok("drain n0");
     assert_eq!(rig.start("--stdin-fifo jobs", "cat").finish().expect(0, &[]), numbers(3));

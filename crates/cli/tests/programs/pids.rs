@@ -173,18 +173,21 @@ const LOOKUPS: [&str; 11] = [
     "/usr/bin/python3 -c \"import os; os.stat(\\\"$(<pid)\\\", dir_fd=os.open(\\\"/proc\\\", 0))\"",
 ];
 
+/// A script that runs the line while `holder` has a `sleep`, whose pid is in the file `pid`.
+fn beside_a_sleeper(holder: &str, line: &str) -> String {
+    format!(
+        r#"rm -f began go; mkfifo began go
+        {holder} 'sleep 600 & until grep -q ^sleep /proc/$!/comm; do :; done
+            echo $! >pid; : >began; cat go; kill $!' &
+        cat began; $R '{line}'; : >go; wait"#
+    )
+}
+
 #[test]
 fn proc_and_ps_show_the_process_of_another_line_or_a_plain_shell_and_no_other() {
     let rig = Rig::new();
     let all = LOOKUPS.map(|it| format!("{{ {it}; }} >/dev/null 2>&1; echo $?;")).concat();
-    let script = |holder: &str| {
-        format!(
-            r#"rm -f began go; mkfifo began go
-            {holder} 'sleep 600 & until grep -q ^sleep /proc/$!/comm; do :; done
-                echo $! >pid; : >began; cat go; kill $!' &
-            cat began; $R '{all}'; : >go; wait"#
-        )
-    };
+    let script = |holder| beside_a_sleeper(holder, &all);
     let of_nobody = format!("echo {UNKNOWN} >pid; $R '{all}'");
     assert_as_with_bash(&rig, &STRICT, &[&script("$R"), &script("bash -c"), &of_nobody]);
 }
@@ -239,6 +242,40 @@ fn the_directory_of_a_process_leads_nowhere_else_and_a_sandbox_gets_none() {
         assert_eq!(ended.expect(0, &[]), "the process\nnothing\n");
     }
     holder.finish().expect(0, &[]);
+}
+
+/// Looks in the way of Go. It says whether the path exists, what kind of file it is, and how its text begins.
+const GOS_FINDER: &str = r#"#include <sys/stat.h>
+int main(int count, char **words) {
+    struct stat found = {0}; char text[6] = "";
+    long exists = syscall(SYS_faccessat, -100L, words[1], F_OK);
+    syscall(SYS_newfstatat, -100L, words[1], &found, 0);
+    read(syscall(SYS_openat, -100L, words[1], O_RDONLY | O_CLOEXEC), text, 5);
+    return printf("%ld %o %s\n", exists, found.st_mode, text) < 0; }"#;
+
+#[test]
+fn a_program_of_go_finds_the_process_of_another_line_or_a_plain_shell_in_proc_and_no_other() {
+    let rig = Rig::new();
+    compile_with(&rig, "finder", GOS_FINDER, &["-static"]);
+    let all = ["", "/cmdline", "/comm", "/status"]
+        .map(|it| format!("./finder /proc/$(<pid){it};"))
+        .concat();
+    let of_nobody = format!("echo {UNKNOWN} >pid; $R '{all} ./finder /proc/self/comm'");
+    let [of_line, of_shell] = ["$R", "bash -c"].map(|holder| beside_a_sleeper(holder, &all));
+    assert_as_with_bash(&rig, &STRICT, &[&of_line, &of_shell, &of_nobody]);
+}
+
+#[test]
+fn it_ends_before_it_can_act_where_nothing_true_can_be_shown() {
+    let rig = with_another_machine();
+    compile_with(&rig, "finder", GOS_FINDER, &["-static"]);
+    let (elsewhere, private) = (
+        format!("./finder /proc/{UNKNOWN}"),
+        format!("./finder /proc/{}/maps", std::process::id()),
+    );
+    assert_eq!(rig.start("", &elsewhere).finish().expect(125, &["--unknown-pids"]), "");
+    assert_eq!(rig.start("--unknown-pids dead", &elsewhere).finish().expect(0, &[]), "-1 0 \n");
+    assert_eq!(rig.start("", &private).finish().expect(125, &["lives outside"]), "");
 }
 
 /// Expected to fail: the kernel tells nobody of a lookup that fails in `/proc`.

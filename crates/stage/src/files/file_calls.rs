@@ -16,7 +16,7 @@ use crate::supervisor::user::User;
 use crate::system_call::SystemCall;
 use driftline_twin::trace::Thread;
 
-const WRITING: u32 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u32;
+pub(crate) const WRITING: u32 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u32;
 /// Nothing takes the paths while the node is paused.
 const PATH_BYTES_MAX: usize = 4 << 20;
 /// The kernel follows no more.
@@ -200,7 +200,8 @@ pub(crate) fn path_at(call: &Call, (directory, path): Place) -> Option<PathBuf> 
 pub(crate) fn opened_path(thread: Thread, call: &SystemCall) -> Option<PathBuf> {
     let (number, [one, two, three]) = (call.number, call.arguments);
     let arguments = [one, two, three, 0, 0, 0];
-    let call = Call { id: 0, thread, is_32_bit: false, number, arguments, listener: None };
+    let call =
+        Call { id: 0, thread, is_32_bit: false, is_gos: false, number, arguments, listener: None };
     let (Effect::Open(place, _) | Effect::OpenIndirectly(place, _) | Effect::Write(place, _)) =
         effect_of(&call)?
     else {

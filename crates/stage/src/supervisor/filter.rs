@@ -20,7 +20,7 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::process::geteuid;
 use rustix::thread::set_no_new_privs;
 
-use super::{Warden, group_signals, owners, pids, proc_lookups, rings};
+use super::{Warden, go_lookups, group_signals, owners, pids, proc_lookups, rings};
 use crate::files::{file_calls, hosts};
 use crate::moving::holdings::{duplicate, field};
 use crate::protocol::leash::Leash;
@@ -51,6 +51,8 @@ pub(crate) enum When {
     Is32Bit,
     /// Unless it is one that the warden has a twin make, and waits for.
     IsNoTwins,
+    /// It is made as Go makes it: by code in the lowest 4 GiB, with an `AT_FDCWD` that fills both halves of the first argument.
+    IsGos,
 }
 
 /// Where the calls are heard.
@@ -65,6 +67,8 @@ pub(crate) struct Call {
     pub id: u64,
     pub thread: Thread,
     pub is_32_bit: bool,
+    /// See `When::IsGos`.
+    pub is_gos: bool,
     pub number: i64,
     pub arguments: [u64; 6],
     /// `None` if it was not heard, but found in a sleeping thread.
@@ -128,6 +132,8 @@ fn program(rules: &[Rule]) -> Vec<sock_filter> {
         load(offset_of!(libc::seccomp_data, args) + (2 * index + half) * size_of::<u32>())
     };
     let argument = |index| half(index, 0);
+    let upper_half_of_place =
+        load(offset_of!(libc::seccomp_data, instruction_pointer) + size_of::<u32>());
     let skip = |value, if_equal, otherwise| step(BPF_JMP | BPF_JEQ, value, if_equal, otherwise);
     let mut program = Vec::new();
     for &(call, when) in rules {
@@ -141,9 +147,11 @@ fn program(rules: &[Rule]) -> Vec<sock_filter> {
                 vec![argument(index), step(BPF_JMP | BPF_JSET, bits, 0, 1)]
             }
             When::IsNoTwins => {
-                let place = offset_of!(libc::seccomp_data, instruction_pointer);
                 let room = (driftline_twin::puppets::ROOM.start >> 32) as u32;
-                vec![load(place + size_of::<u32>()), skip(room, 1, 0)]
+                vec![upper_half_of_place, skip(room, 1, 0)]
+            }
+            When::IsGos => {
+                vec![upper_half_of_place, skip(0, 0, 3), half(0, 1), skip(u32::MAX, 0, 1)]
             }
             When::IsNotNull(index) => {
                 vec![argument(index), skip(0, 0, 2), half(index, 1), skip(0, 1, 0)]
@@ -183,7 +191,8 @@ impl Warden {
         rules.extend(self.observer.file_calls.iter().flat_map(|_| file_calls::rules()));
         rules.extend(self.cell.owners.iter().flat_map(|_| owners::rules()));
         rules.extend(self.hosts.iter().map(|_| hosts::RULE));
-        let about_pids = pids::RULES.into_iter().chain([proc_lookups::RULE]);
+        let about_pids =
+            pids::RULES.into_iter().chain([proc_lookups::RULE]).chain(go_lookups::rules());
         rules.extend(about_pids.filter(|_| self.cell.has_namespaces()));
         rules.extend(group_signals::RULES.into_iter().filter(|_| self.is_in_pipeline));
         rules.extend(rings::RULES.into_iter().filter(|_| self.scratch.is_some()));
@@ -200,6 +209,7 @@ impl Warden {
         let Some(calls) = self.calls.take() else { return Ok(()) };
         let ready = readiness(&calls);
         match ready.contains(PollFlags::IN).then(|| calls.receive()).flatten() {
+            Some(call) if go_lookups::includes(&call) => self.answer_for_go(&call, &calls)?,
             Some(call) if file_calls::includes(&call) => {
                 // While a program arrives, the only processes are CRIU's.
                 let files = self.root.and(self.observer.file_calls.as_mut());
@@ -259,7 +269,10 @@ impl Listener {
         let (thread, number) = (Thread(heard.pid.cast_signed()), heard.data.nr.into());
         let is_32_bit = heard.data.arch != ARCHITECTURE;
         let (arguments, listener) = (heard.data.args, Some(Arc::downgrade(&self.0)));
-        Some(Call { id: heard.id, thread, is_32_bit, number, arguments, listener })
+        let is_gos = !is_32_bit
+            && heard.data.instruction_pointer >> 32 == 0
+            && arguments[0] >> 32 == u32::MAX.into();
+        Some(Call { id: heard.id, thread, is_32_bit, is_gos, number, arguments, listener })
     }
 
     /// With `None` the kernel makes the call as usual.
@@ -327,7 +340,8 @@ impl Call {
     /// Whether the thread is still in this call. Only then was all that has been read of it so far the call's: a
     /// signal may have ended that, and a kill lets another process take the thread's number.
     pub fn is_waiting(&self) -> bool {
-        let is_valid = |it| Listener(it).request(libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &mut { self.id }).is_ok();
+        let is_valid =
+            |it| Listener(it).request(libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &mut { self.id }).is_ok();
         self.listener.as_ref().is_none_or(|it| it.upgrade().is_some_and(is_valid))
     }
 
@@ -386,7 +400,12 @@ own.connect_ex(name); sys.stdin.read()";
         let call = calls.receive().unwrap();
         let found = || {
             let path = file_calls::path_at(&call, (None, 1));
-            [call.socket().is_some(), call.address().is_some(), call.path().is_some(), path.is_some()]
+            [
+                call.socket().is_some(),
+                call.address().is_some(),
+                call.path().is_some(),
+                path.is_some(),
+            ]
         };
 
         assert_eq!(found(), [true; 4]);

@@ -33,7 +33,8 @@ impl Warden {
         let [target, signal, ..] = call.arguments.map(|it| it as i32);
         // SAFETY: the call takes a number. A group that was founded outside the namespace has none in it.
         let group = if target == 0 { unsafe { libc::getpgid(call.thread.0) } } else { -target };
-        let is_lines = self.root.is_some_and(|it| it.group.as_raw_pid() == group) && call.is_waiting();
+        let is_lines =
+            self.root.is_some_and(|it| it.group.as_raw_pid() == group) && call.is_waiting();
         if !is_lines || !(1..=libc::SIGRTMAX()).contains(&signal) {
             self.calls.iter().for_each(|calls| calls.answer(&call, None));
             return Ok(());

@@ -7,6 +7,7 @@ pub(crate) mod cell;
 pub(crate) mod charges;
 pub(crate) mod disguise;
 pub(crate) mod filter;
+mod go_lookups;
 pub(crate) mod group_signals;
 pub(crate) mod host_name;
 pub(crate) mod inquiry;

@@ -157,7 +157,10 @@ impl Warden {
         (cell::LAST_SERVER + 1..=HIGHEST_PID).contains(&pid)
             && pid != root.group.as_raw_pid()
             && !Path::new(&format!("/proc/{pid}")).exists()
-            && self.pids.look().is_ok_and(|it| !it.include(pid, root.pid.as_raw_pid(), cell::pid_limit()))
+            && self
+                .pids
+                .look()
+                .is_ok_and(|it| !it.include(pid, root.pid.as_raw_pid(), cell::pid_limit()))
             && namespace(&call.thread.0.to_string()).is_none_or(|it| Some(it) == namespace("self"))
     }
 

@@ -20,6 +20,7 @@ use super::Warden;
 use super::filter::{Call, Listener, Rule, When};
 use super::pids::{Holder, Judgement, check_may_signal};
 use super::preload::layout::{PROC_DENIED, PROC_DESCRIPTOR, PROC_LIST};
+use super::user::User;
 use crate::files::lock_table::NodesProc;
 use crate::files::mounts;
 use crate::protocol::leash::FromWarden;
@@ -42,33 +43,57 @@ pub(super) fn includes(call: &Call) -> bool {
 
 impl Warden {
     pub(super) fn answer_for_proc(&mut self, call: &Call, calls: &Listener) -> io::Result<()> {
-        let answer = |it: io::Result<i32>| {
-            calls.answer_with(call.id, Some(it.map(i64::from)));
-            Ok(())
-        };
         let (question, number) = (call.arguments[1] as usize, call.arguments[2]);
         if question == PROC_LIST {
             let named = self.named_pids(call).into_iter();
             let pid = named.filter(|&it| self.is_foreign(it, call)).nth(number as usize);
-            return answer(pid.ok_or(Errno::NOENT.into()));
+            calls.answer_with(call.id, Some(pid.map(i64::from).ok_or(Errno::NOENT.into())));
+            return Ok(());
         }
         let pid = i32::try_from(number).unwrap_or(i32::MAX);
+        self.look_outside(pid, call, calls, Some(Errno::NOENT), |directory, _| match question {
+            PROC_DENIED => Err(Errno::ACCESS.into()),
+            _ => calls.give(call, &directory).map(i64::from),
+        })
+    }
+
+    /// Answers with what `show` makes of the directory of that process, if it lives outside the stage. Where the
+    /// stage's own `/proc` is right, the call fails with `otherwise`, or is left to the kernel.
+    pub(super) fn look_outside(
+        &mut self,
+        pid: i32,
+        call: &Call,
+        calls: &Listener,
+        otherwise: Option<Errno>,
+        show: impl Fn(OwnedFd, &User) -> io::Result<i64>,
+    ) -> io::Result<()> {
+        let answer = |it| {
+            calls.answer_with(call.id, it);
+            Ok(())
+        };
+        let as_inside = || answer(otherwise.map(|it| Err(it.into())));
         let is_found = match self.judge_pid(pid, call) {
-            Judgement::AsTheKernelSays => return answer(Err(Errno::NOENT.into())),
-            _ if !has_proc(call.thread) => return answer(Err(Errno::NOENT.into())),
+            Judgement::AsTheKernelSays => return as_inside(),
+            _ if !has_proc(call.thread) => return as_inside(),
             Judgement::Lives(holder) => {
-                let directory = (question != PROC_DENIED)
-                    .then(|| directory_of(&holder, pid, call, &self.nodes_proc));
-                match directory.map(|it| calls.give(call, &it?)) {
-                    Some(Ok(descriptor)) => return answer(Ok(descriptor)),
+                match directory_of(&holder, pid, call, &self.nodes_proc)
+                    .and_then(|it| show(it, &self.user))
+                {
+                    Ok(result) => return answer(Some(Ok(result))),
                     // It has just ended or moved.
-                    _ if !holder.directory.exists() => return self.answer_for_proc(call, calls),
+                    _ if !holder.directory.exists() => {
+                        return self.look_outside(pid, call, calls, otherwise, show);
+                    }
                     _ => true,
                 }
             }
             Judgement::Unknown => false,
         };
-        if call.is_waiting() { self.tell(&FromWarden::CannotShowPid { pid, is_found }) } else { Ok(()) }
+        if call.is_waiting() {
+            self.tell(&FromWarden::CannotShowPid { pid, is_found })
+        } else {
+            Ok(())
+        }
     }
 
     /// The pids that the caller is to pick from a listing of all processes. No system call names those.

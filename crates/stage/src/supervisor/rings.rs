@@ -82,7 +82,7 @@ impl Warden {
             HAND_OVER
                 if let Some((_, memory)) = self.rings.made.take_if(|it| it.0 == thread)
                     && self.has_stdout(thread, device)
- && call.is_waiting() =>
+                    && call.is_waiting() =>
             {
                 self.leash.send_now(&FromWarden::Ring { thread: thread.0 }, &[memory.as_fd()])?;
                 Ok(Some(Ok(0)))
