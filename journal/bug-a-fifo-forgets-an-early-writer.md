@@ -1,6 +1,6 @@
 # A FIFO forgets a writer that ends before its reader opens
 
-Status: fixed for a reader that is at most 5 s late, and open for a later one
+Status: partly fixed. A line waits for its reader; the end of a job or a client is kept for 5 s
 
 **Found by** an independent test of the clients.
 
@@ -64,3 +64,27 @@ A consumer that is started again within those 5 s gets the old end.
 The name stays taken meanwhile, so a `connect` to it fails as the wrong kind. The checker of histories did not know that, and now does.
 
 **Tests.** `naming::a_producer_that_is_started_again_before_any_reader_has_come_makes_a_new_fifo` and those after it. The last is expected to fail.
+
+## A line waits for its reader
+
+No length of that timer passes both cases, so `run` now does what a shell does. It opens a line's FIFOs, and starts the line only once each that it writes has a reader (`run/fifo_ends.rs`).
+A line with an empty output is then there to be seen, and its reader is never late. Lines that were started before the reader are all open together, so none hides another's death.
+
+The wait is an empty write, which the holder already declined until a reader had come. So no message is new. The holder has one new rule: a writer that is lost while such a write waits is withdrawn, as if it had never opened.
+
+| option | why not |
+| --- | --- |
+| The writer joins only a FIFO that a reader has made, and tries until then | Of two waiting writers, the first could finish before the second had tried again. |
+| Start the line at once, and wait before its close | A line that is interrupted has then run, so its death must leave a trace, and that spoils the next run. |
+| Mark the waiting seat as tentative | A write that has timed out would leave the mark, and hide a later death from a reader. The queue of declined writes counts only before the first reader. |
+| Make the libraries' opening wait too, and delete the 5 s | A program that opens a FIFO and then starts its reader would hang, and the manual promises that it does not. Such a program can now wait by an empty `send`. |
+| Have `run --detach` wait | A script that starts a job and then its reader would hang. |
+
+All reading ends are opened before the wait, so two lines may each write what the other reads. A drain of `run`'s own node ends the wait, since a `run` can leave its node only once its line has started.
+
+**Tests.** `fifos::a_writer_starts_only_once_it_has_a_reader_which_then_gets_even_an_empty_end` and the four after it. The first three failed before.
+
+**Cost.** A script that waits for a writing line to start or end before it starts the reader now hangs, as with a kernel's FIFO. Each written FIFO takes one more write and a duplicate at the start, which was not timed.
+
+**What is left.** Jobs, the libraries' writers that do not wait, and a line whose wait a drain has ended still have the 5 s. So has a waiting line while its FIFO's holder is of an earlier release or has just died; its reader is then told of a lost writer.
+A reader that is started first still gets its end from a writer that finishes before the next has opened, as the kernel's does.

@@ -1,6 +1,6 @@
 # A lock that names a pid excludes no other stage
 
-Status: fixed for `kill`, `pidfd_open` and, but for static programs, `/proc`; see the last section
+Status: partly fixed. It holds for `kill`, `pidfd_open` and, but for static programs other than Go's, `/proc`; see the last section
 
 **Found by** an independent test of `run` and make.
 
@@ -126,3 +126,8 @@ None was found, and none of these was built.
 | Look in the kernel's cache for failed lookups, as for [start times](bug-a-move-changed-a-start-time.md) | procfs keeps no entry for a name that is missing. The program would have acted by then. |
 
 Nor would any of them help a program that lists all processes, since no call names the pid that it wants.
+
+### One was built
+
+The filter now [hears the lookups of Go's programs](hearing-the-lookups-of-go.md). That entry has the numbers, and why other static programs are left out.
+Tests: `pids::a_program_of_go_finds_the_process_of_another_line_or_a_plain_shell_in_proc_and_no_other` and the one after it, which both failed before.
