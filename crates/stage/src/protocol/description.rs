@@ -180,6 +180,23 @@ impl<'a> Describer<'a> {
         self.add_way(way);
     }
 
+    /// The same, for a path that the line may have no use for. A declared one may be on a server that is slow.
+    pub fn add_undeclared(&mut self, path: &Path) {
+        if self.may_be_masked(path) {
+            self.add(path);
+        }
+    }
+
+    /// Adds the directories in the root, such as `/opt`, where a program may look for the libraries that it was built with.
+    pub fn add_tops(&mut self) {
+        let root = Some("/").filter(|it| self.description.names.contains_key(OsStr::new(it)));
+        for top in root.into_iter().flat_map(fs::read_dir).flatten().flatten() {
+            if top.file_type().is_ok_and(|it| it.is_dir()) && !self.view.has_mount_at(&top.path()) {
+                self.add(&top.path());
+            }
+        }
+    }
+
     /// The same, for a directory at which every shell looks as it starts. Another node may mask that though the
     /// caller's declares it.
     pub fn add_shells(&mut self, path: &Path) {

@@ -48,8 +48,11 @@ impl CallersFiles {
         // Programs try many names there, and tell one that is absent from one that is denied.
         let settings =
             absolute("HOME").into_iter().flat_map(|it| SETTINGS_PLACES.map(|place| it.join(place)));
+        let others = env::vars_os().flat_map(|it| Vec::from_iter(env::split_paths(&it.1)));
         let searched = settings.chain(list("PATH")).filter(|it| it.is_absolute());
         searched.for_each(|it| describer.add(&it));
+        others.filter(|it| it.is_absolute()).for_each(|it| describer.add_undeclared(&it));
+        describer.add_tops();
         let (directories, description) = describer.finish();
         let description = description.as_spoken();
         let ways = Vec::from_iter(shells.iter().map(|it| Way::to(it)));

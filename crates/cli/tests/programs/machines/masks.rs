@@ -91,6 +91,14 @@ fn a_name_that_the_caller_lacks_is_absent_unless_it_is_made_or_appears() {
         machines.hidden(setting, path, "cat $P", 1, "No such file");
     }
     machines.hidden(setting, "none", "$P", 127, "not found");
+    let unused = "export LD_LIBRARY_PATH=/srv/local/cuda/lib64 PYTHONPATH=/srv/local/none";
+    machines.hidden(
+        unused,
+        "/opt/no-such-tool/lib",
+        "cat $P; python3 -c \"exit(3)\"",
+        3,
+        "No such file",
+    );
     let nested = "$P run \"cat $(rev <<<ini.loot/..)\"";
     machines.hidden(setting, "$driftline", nested, 1, "No such file");
     for line in

@@ -113,7 +113,7 @@ def clear(mounts):
 def outcome(runner, line, path, setting):
     """What it prints and returns, and the files that it has made on either machine."""
     command = shlex.join([*AS_USER, *runner, line])
-    ended = subprocess.run(["bash", "-c", f"{setting}; exec {command}"], input=f"{path}\n", check=False, capture_output=True, text=True, cwd="/")
+    ended = subprocess.run(["bash", "-c", f"{setting}; exec timeout --kill-after 5 60 {command}"], input=f"{path}\n", check=False, capture_output=True, text=True, cwd="/")
     take = "find /srv/ -name new -prune -print -exec rm -r {} + | sort"
     return (ended.stdout, ended.returncode, root(take), root(take, ON_NODE)), ended.stderr
 
