@@ -124,11 +124,9 @@ fn lose_recipe_that_makes(
 }
 
 #[test]
-fn a_new_directory_link_or_fifo_is_set_aside_before_that() {
+fn a_new_link_or_fifo_is_set_aside_before_that() {
     thread::scope(|scope| {
-        for first in
-            ["mkdir -p out/deep; : >out/deep/file", "mkdir out", "ln -s recipe out", "mkfifo out"]
-        {
+        for first in ["ln -s recipe out", "mkfifo out"] {
             scope.spawn(move || {
                 let rig = Rig::new();
                 let ended = lose_recipe_that_makes(&rig, first, "", || {});
@@ -139,9 +137,18 @@ fn a_new_directory_link_or_fifo_is_set_aside_before_that() {
 }
 
 #[test]
-fn so_is_a_directory_that_has_more_than_the_recipe_names_in_it() {
-    let ended = lose_recipe_that_makes(&Rig::new(), "mkdir out; : >out/copied", "out/stamp", || {});
-    assert_eq!(ended.expect(0, &["out.interrupted-"]), "again\n");
+fn a_recipe_is_not_run_again_into_a_directory_that_it_may_have_begun() {
+    let cases = [("mkdir out", ""), ("mkdir out; : >out/copied", "out/stamp")];
+    thread::scope(|scope| {
+        for (first, more_words) in cases {
+            scope.spawn(move || {
+                let rig = Rig::new();
+                let ended = lose_recipe_that_makes(&rig, first, more_words, || {});
+                assert_eq!(ended.expect(137, &["not run again", "begun the directory"]), "");
+                assert!(rig.path().join("out").is_dir());
+            });
+        }
+    });
 }
 
 #[test]

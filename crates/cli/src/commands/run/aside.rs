@@ -7,7 +7,7 @@ use anyhow::Error;
 
 use crate::output;
 
-pub fn name_aside(path: &Path) -> PathBuf {
+fn name_aside(path: &Path) -> PathBuf {
     let extend = |it: &Path| it.with_added_extension(format!("interrupted-{}", process::id()));
     let mut names = iter::successors(Some(extend(path)), |it| Some(extend(it)));
     names.find(|it| it.symlink_metadata().is_err()).expect("the names never end")

@@ -1,13 +1,12 @@
 //! Clearing away what a lost run of a recipe has begun. Other recipes of the same build may use the directories that it names.
 
 use std::collections::BTreeSet;
-use std::fs::{self, Metadata};
-use std::io;
+use std::fs::Metadata;
 use std::path::{Path, PathBuf};
 
 use walkdir::{DirEntry, WalkDir};
 
-use super::aside::{name_aside, report, set_aside};
+use super::aside::set_aside;
 
 /// All paths are absolute, with no link before their last name.
 pub struct LostRun<'a> {
@@ -36,14 +35,14 @@ impl LostRun<'_> {
             };
             if is_begun {
                 set_aside(path, "by the lost run");
-            } else if !found.is_dir()
-                || !self.absent.contains(path)
-                || !self.clear_directory(path)?
-            {
-                continue;
-            }
-            if path.symlink_metadata().is_ok() {
-                return Err(format!("{} could not be set aside", path.display()));
+                if path.symlink_metadata().is_ok() {
+                    return Err(format!("{} could not be set aside", path.display()));
+                }
+            } else if found.is_dir() && self.absent.contains(path) && !self.is_shared(path)? {
+                return Err(format!(
+                    "it may have begun the directory {}, and nothing shows whether other recipes use that",
+                    path.display()
+                ));
             }
         }
         Ok(())
@@ -58,38 +57,16 @@ impl LostRun<'_> {
         path.ancestors().any(|it| self.written.contains(it))
     }
 
-    /// Says no if it is one that many recipes may share, as by `mkdir -p out && cc -o out/a.o`.
-    fn clear_directory(&self, directory: &Path) -> Result<bool, String> {
-        let all = WalkDir::new(directory).contents_first(true).into_iter();
+    /// Whether a new directory is evidently one that many recipes use, as by `mkdir -p out && cc -o out/a.o`.
+    fn is_shared(&self, directory: &Path) -> Result<bool, String> {
+        let all = WalkDir::new(directory).into_iter();
         let all = all.collect::<Result<Vec<_>, _>>().map_err(|error| error.to_string())?;
         let named = self.named();
         let is_file = |it: &&DirEntry| it.file_type().is_file() || it.file_type().is_symlink();
         let unnamed =
             all.iter().filter(is_file).filter(|it| !named.contains(&it.path().to_owned()));
         let (own, unheard): (Vec<_>, Vec<_>) = unnamed.partition(|it| self.has_written(it.path()));
-        if self.is_partial && !unheard.is_empty() {
-            return Err(format!("not all is known of what it wrote in {}", directory.display()));
-        }
         let holds_named = named.iter().any(|it| *it != directory && it.starts_with(directory));
-        if !unheard.is_empty() || own.is_empty() && holds_named {
-            return Ok(false);
-        }
-        // A recipe that works in there after all then fails. It would write on unawares in a directory that was renamed.
-        let aside = name_aside(directory);
-        let take_out = |entry: &DirEntry| -> io::Result<()> {
-            let to = aside.join(entry.path().strip_prefix(directory).expect("it is below that"));
-            if entry.file_type().is_dir() {
-                return fs::create_dir_all(to).and_then(|()| fs::remove_dir(entry.path()));
-            }
-            to.parent().map_or(Ok(()), fs::create_dir_all)?;
-            fs::rename(entry.path(), to)
-        };
-        let note = format!(
-            "{} was begun by the lost run, and is now {}",
-            directory.display(),
-            aside.display()
-        );
-        report(directory, all.iter().try_for_each(take_out), &note);
-        Ok(true)
+        Ok(if unheard.is_empty() { own.is_empty() && holds_named } else { !self.is_partial })
     }
 }
