@@ -20,3 +20,5 @@ A user's share of the names depends on who came first, so a reclaimed name is no
 **Test.** `ledger::tests::free_names_are_held_until_each_node_of_the_last_generation_has_claimed_its_own`.
 
 **Cost.** New names wait for the slowest node of the last generation. It needs protocol 51.
+
+**A regression of that fix.** An independent test gave one user over 20,000 names, by letting some lapse during a pause. After the next restart of the arbiter the excess was refused for good, its node was never through, and no user got a new name. A name that is reclaimed is now held only to the limit for all users, and a node that meets that limit is no longer waited for. Test: `names::tests::a_user_who_has_too_many_names_stops_nobody_else`.

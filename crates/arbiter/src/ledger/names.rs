@@ -31,7 +31,7 @@ impl Names {
         let keeps =
             |node, name| self.bound.get(name).is_some_and(|bound| bound.keepers.contains(node));
         self.counts.values().try_fold(0, |sum, &it| it.checked_add(sum)) == Some(self.of_users)
-            && self.counts.values().all(|count| (1..=NAMES_OF_A_USER_MAX).contains(count))
+            && self.counts.values().all(|count| (1..=NAMES_MAX).contains(count))
             && self.bound.values().all(|bound| !bound.keepers.is_empty())
             && self.kept.iter().all(|(node, names)| names.iter().all(|name| keeps(node, name)))
     }
@@ -47,7 +47,7 @@ impl Names {
         })
     }
 
-    /// A user's share depends on who came first, so a name that `is_reclaimed` is not held to that.
+    /// A name that `is_reclaimed` was given before, so it is held to no user's limit. All free names wait for it.
     pub fn keep(
         &mut self,
         name: String,
@@ -88,8 +88,9 @@ impl Names {
         }
         let Some(user) = user_of(name) else { return true };
         let count = self.counts.get(&user).copied().unwrap_or(0);
-        let has_room = count < NAMES_OF_A_USER_MAX
-            && (is_reclaimed || Shares::of(NAMES_MAX as u64).has_one_for(count, self.of_users));
+        let has_room = is_reclaimed
+            || count < NAMES_OF_A_USER_MAX
+                && Shares::of(NAMES_MAX as u64).has_one_for(count, self.of_users);
         if has_room {
             self.counts.insert(user, count + 1);
             self.of_users += 1;
@@ -131,6 +132,9 @@ mod tests {
             names.keep(name.into(), binding, node, false) != Answer::Unavailable
         };
         assert!((0..NAMES_OF_A_USER_MAX).all(|index| keeps(&mut names, &format!("~7/{index}"))));
+        let mut past_the_limit = names.clone();
+        assert_ne!(past_the_limit.keep("~7/old".into(), binding, node, true), Answer::Unavailable);
+        assert!(past_the_limit.is_sound() && !keeps(&mut past_the_limit, "~7/more"));
         let kept = ["~7/more", "~7/0", "~70/more", "more"].map(|name| keeps(&mut names, name));
         assert_eq!(kept, [false, true, true, true]);
         names.release("~7/0", binding, node);

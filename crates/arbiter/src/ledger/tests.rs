@@ -348,3 +348,30 @@ fn a_node_that_has_seen_a_later_register_closes_this_one_until_it_is_reopened() 
         }
     }
 }
+
+/// Expected to fail: the file takes the cluster back to protocol 50, in which no node is heard as a witness.
+#[test]
+#[should_panic(expected = "it has opened")]
+fn so_does_it_close_a_backup_from_before_protocol_51() {
+    let mut ledger = follow(7, &Found::Nothing, None, true);
+    let Found::Contents(mut backup) = save(&mut ledger) else { panic!() };
+    backup.records.remove(&register::Generations::key());
+    backup.records.get_mut(&Key::new(Table::Cluster, "protocol")).unwrap().value = vec![50];
+    let restored = follow(8, &Found::Contents(backup), ledger.mark(), true);
+    assert!(restored.store.refusal().is_some(), "it has opened");
+}
+
+/// Expected to fail: a lease is 10 s whatever the node's `give-up`.
+#[test]
+#[should_panic(expected = "its name is free")]
+fn a_node_keeps_its_names_for_as_long_as_its_streams() {
+    let mut ledger = first();
+    register(&mut ledger, 1, 1, false);
+    let entry = Entry { give_up: 30 * TICK, ..ledger.roster.entries().next().unwrap().clone() };
+    ledger.roster.remove(entry.id);
+    ledger.roster.insert(entry, driftline_codec::Version::newest().number());
+    ask(&mut ledger, 1, 2, keep());
+    assert!(matches!(ledger.names.resolve("jobs"), Answer::Bound { .. }));
+    pass(&mut ledger, 20);
+    assert_ne!(ledger.names.resolve("jobs"), Answer::Unbound, "its name is free");
+}
