@@ -4,6 +4,7 @@
 //! has itself, and each byte is always either in both keepers or in the stream, which has two copies too.
 
 use bytes::Bytes;
+use driftline_codec::Since;
 use driftline_core::{CallError, CallId, Descriptor, Interest, Reply, Request};
 use driftline_node::program::Context;
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,7 @@ pub(super) struct Position {
     pub has_ended: bool,
     /// It has ended for this keeper, but there may have been more.
     pub is_lost: bool,
-    /// Its status shows a loss. A keeper that was given up sees that at once, but reads the saved bytes first.
+    /// Its status shows a loss: of a writer, or of this keeper, which was given up and reads the saved bytes first.
     pub is_suspect: bool,
 }
 
@@ -38,13 +39,20 @@ pub(super) struct Source {
     pub descriptor: Option<Descriptor>,
     pub position: Position,
     pub reading: Option<CallId>,
-    /// Waits until the source is suspect.
+    /// Waits until the source is suspect, or asks why it is.
     pub watching: Option<CallId>,
     /// What the last read brought, until the peer has that too.
     unconfirmed: Bytes,
     /// Where another keeper has met its end.
     end_at: Option<u64>,
     was_empty: bool,
+    /// Another keeper's descriptor, in case this keeper was given up and has not only lost a writer. It may learn that
+    /// only once the stream has failed over.
+    #[serde(with = "Since::<51>")]
+    offered: Option<Descriptor>,
+    /// Its status has been looked at since the keeper's timer last rang.
+    #[serde(skip)]
+    pub has_looked: bool,
 }
 
 /// The call was refused, and may succeed later.
@@ -52,8 +60,19 @@ pub(super) struct Refused;
 
 impl Source {
     pub fn new(descriptor: Option<Descriptor>, position: Position) -> Self {
-        let (reading, watching, unconfirmed, end_at, was_empty) = Default::default();
-        Self { descriptor, position, reading, watching, unconfirmed, end_at, was_empty }
+        let (reading, watching, unconfirmed, end_at, was_empty, offered, has_looked) =
+            Default::default();
+        Self {
+            descriptor,
+            position,
+            reading,
+            watching,
+            unconfirmed,
+            end_at,
+            was_empty,
+            offered,
+            has_looked,
+        }
     }
 
     pub fn pump(&mut self, cx: &mut Context, peer: Position, max: u32) {
@@ -67,16 +86,45 @@ impl Source {
         }
     }
 
+    pub fn has_an_offer(&self) -> bool {
+        self.offered.is_some()
+    }
+
     pub fn watch(&mut self, cx: &mut Context) {
-        if let (Some(it), None, false) = (self.descriptor, self.watching, self.position.is_suspect)
-        {
+        let (Some(it), None) = (self.descriptor, self.watching) else { return };
+        if self.offered.is_some() && !std::mem::replace(&mut self.has_looked, true) {
+            self.watching = Some(cx.call(Request::Status(it)));
+        } else if !self.position.is_suspect {
             self.watching = Some(cx.call(Request::Wait(vec![(it, Interest::ConfirmedLoss)])));
         }
     }
 
-    pub fn on_watched(&mut self, result: Result<Reply, CallError>) -> Result<(), Refused> {
-        (self.watching, self.position.is_suspect) = (None, result.is_ok());
-        result.map(drop).or(Err(Refused))
+    pub fn on_watched(
+        &mut self,
+        cx: &mut Context,
+        result: Result<Reply, CallError>,
+    ) -> Result<(), Refused> {
+        self.watching = None;
+        match result.or(Err(Refused))? {
+            Reply::Status(status) if status.is_given_up || status.reading_lost => {
+                self.end(cx, true)
+            }
+            Reply::Status(_) => {}
+            _ => self.position.is_suspect = true,
+        }
+        Ok(())
+    }
+
+    fn decline_the_offer(&mut self, cx: &mut Context) {
+        self.offered.take().into_iter().for_each(|it| _ = cx.call(Request::Close(it)));
+    }
+
+    fn go_on_with_the_offer(&mut self) {
+        if let Some(offered) = self.offered.take() {
+            self.descriptor = Some(offered);
+            self.position = Position { offset: self.position.offset, ..Position::default() };
+            (self.reading, self.watching, self.was_empty) = Default::default();
+        }
     }
 
     pub fn remainder_from(&self, offset: u64) -> Remainder {
@@ -92,7 +140,7 @@ impl Source {
         }
     }
 
-    /// If it is impaired, it goes on where another keeper stood, and swaps its descriptor for that one's.
+    /// If it is impaired, it goes on where another keeper stood, and takes that one's descriptor.
     /// Returns the new bytes, if any.
     pub fn take_over(
         &mut self,
@@ -110,9 +158,10 @@ impl Source {
             (self.reading, self.was_empty) = (None, false);
         }
         if let Some(descriptor) = descriptor {
-            std::mem::swap(&mut self.descriptor, descriptor);
-            self.position = Position { offset: self.position.offset, ..Position::default() };
-            (self.reading, self.watching, self.was_empty) = Default::default();
+            std::mem::swap(&mut self.offered, descriptor);
+            if self.descriptor.is_none() {
+                self.go_on_with_the_offer();
+            }
         } else if position.has_ended && position.offset == self.position.offset {
             self.end_at = Some(position.offset).filter(|_| !position.is_lost).or(self.end_at);
             self.position.is_lost &= position.is_lost;
@@ -159,6 +208,7 @@ impl Source {
             self.position = Position { offset, has_ended: true, is_lost, is_suspect: false };
             (self.reading, self.watching) = (None, None);
             cx.call(Request::Close(descriptor));
+            if is_lost { self.go_on_with_the_offer() } else { self.decline_the_offer(cx) }
         }
     }
 }
@@ -188,6 +238,14 @@ mod tests {
         for (source, due) in winner.iter().zip([open_at(5, 7), open_at(4, 8)]) {
             assert!((source.descriptor, source.position) == (due.descriptor, due.position));
         }
+    }
+
+    #[test]
+    fn a_descriptor_that_is_only_suspect_is_not_swapped_unasked() {
+        let mut winner = open_at(4, 8);
+        winner.position.is_suspect = true;
+        assert_eq!(hand_over(&open_at(4, 7), &mut winner), "");
+        assert_eq!([winner.descriptor, winner.offered], [8, 7].map(|it| Some(Descriptor(it))));
     }
 
     #[test]

@@ -86,6 +86,9 @@ pub trait Front {
     fn service_count(&self) -> usize {
         0
     }
+    fn working_services(&self) -> Vec<u64> {
+        Vec::new()
+    }
     fn dormant(&self, here: &str) -> Vec<Dormant> {
         Vec::new()
     }

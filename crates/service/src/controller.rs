@@ -212,6 +212,7 @@ impl Running {
             came_through: cx.came_through.to_vec(),
             ports: Vec::new(),
             updates: Vec::new(),
+            since: definition.since,
         };
         let record = Record { purges, ..Record::new(key.clone(), desired, Some(live)) };
         if !replicas.admit(record, start, cx.process()) {

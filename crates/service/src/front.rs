@@ -21,7 +21,7 @@ use crate::courier::Courier;
 use crate::door::{Doors, InboundDoor, Kept, OutboundDoor, Route};
 use crate::protocol::Start;
 use crate::registry::{Order, Registry};
-use crate::replicas::Replicas;
+use crate::replicas::{Entry, Replicas};
 use crate::store::Store;
 use crate::{CONTROLLER_KIND, COURIER_KIND, Services, stored_stderr};
 
@@ -148,6 +148,12 @@ impl Front for Services {
         self.replicas.borrow().iter().count()
     }
 
+    fn working_services(&self) -> Vec<u64> {
+        let replicas = self.replicas.borrow();
+        let works = |it: &&Entry| it.lead.as_ref().is_some_and(|it| it.status.has_a_worker());
+        replicas.iter().map(|it| it.1).filter(works).map(|it| it.desired().id).collect()
+    }
+
     fn dormant(&self, here: &str) -> Vec<Dormant> {
         let replicas = self.replicas.borrow();
         let idle = replicas.iter().filter(|(_, it)| it.controller.is_none() && it.is_runnable());
@@ -156,7 +162,7 @@ impl Front for Services {
             let (name, desired, spec) = (key.name.clone(), entry.desired(), live.spec.clone());
             let launch = move || {
                 let (name, spec) = (name.clone(), Spec::clone(&spec));
-                Start::FromDisk.launch(&Definition { name, desired, spec }, &[])
+                Start::FromDisk.launch(&Definition { name, desired, spec, since: None }, &[])
             };
             Some(Dormant {
                 key: key.clone(),

@@ -120,6 +120,10 @@ impl ServiceInfo {
         replicas.get(&self.key).map(|entry| entry.record().purges.clone()).unwrap_or_default()
     }
 
+    fn since(&self) -> Option<driftline_node::register::Mark> {
+        self.services.replicas.borrow_mut().get(&self.key)?.live()?.since
+    }
+
     fn reference(&self) -> ServiceRef {
         let register =
             self.services.replicas.borrow_mut().get(&self.key).and_then(|it| it.record().register);
@@ -253,7 +257,8 @@ impl Leader {
             }
             (Some(Purpose::Recruit(node)), &[ours, theirs]) => {
                 let desired = info.desired().unwrap_or(info.definition.desired);
-                let mut definition = Definition { desired, ..info.definition.clone() };
+                let since = info.since();
+                let mut definition = Definition { desired, since, ..info.definition.clone() };
                 // A node that has lost its disk is to open the port that it had been given.
                 let known = self.announced.iter().flat_map(|it| &it.doors);
                 for (door, known) in definition.spec.doors.iter_mut().zip(known) {

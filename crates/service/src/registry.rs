@@ -312,11 +312,15 @@ impl Reading {
         Ok(Some(fact))
     }
 
+    pub fn has(&self, mark: Mark) -> bool {
+        self.generations.has(mark)
+    }
+
     /// For a copy that this reading confirms.
     pub fn confirm(&self, key: &Key, earlier: Option<Confirmation>) -> Option<Confirmation> {
         let (reopening, revision) =
             (self.reopenings.last().map(|it| it.id), self.records.get(key)?.revision);
-        let mark = earlier.and_then(|it| it.mark).filter(|&it| self.generations.has(it));
+        let mark = earlier.and_then(|it| it.mark).filter(|&it| self.has(it));
         let mark =
             mark.or(self.generations.current().map(|generation| Mark { generation, revision }));
         let revision =
@@ -326,7 +330,7 @@ impl Reading {
 
     /// Whether the register has gone on from before that confirmation, or from another history.
     pub fn has_undone(&self, Confirmation { reopening, revision, mark }: Confirmation) -> bool {
-        if mark.is_some_and(|it| !self.generations.has(it)) {
+        if mark.is_some_and(|it| !self.has(it)) {
             return true;
         }
         let mut ids = [None].into_iter().chain(self.reopenings.iter().map(|it| Some(it.id)));

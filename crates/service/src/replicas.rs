@@ -14,7 +14,7 @@ use super::facts::Fact;
 use super::log::Log;
 use super::protocol::Start;
 use super::registry::Reading;
-use super::store::{Live, Record, Store};
+use super::store::{Confirmation, Live, Record, Store};
 use super::{Desired, Edition, Key, Purge, Replica, Status};
 
 /// For each user. One stays on the disk while its controller cannot run, so no other quota bounds them.
@@ -293,6 +293,10 @@ impl Replicas {
         self.edit(key, |record| {
             let earlier = record.confirmed.filter(|_| record.register == Some(reading.identity));
             record.confirmed = reading.confirm(key, earlier);
+            if let Some(live) = &mut record.live {
+                let own = record.confirmed.and_then(|it| it.mark);
+                live.since = live.since.filter(|&it| reading.has(it)).or(own);
+            }
             (record.desired, record.register) = (fact.desired, Some(reading.identity));
             record.live.iter_mut().for_each(|it| it.keep_only(fact.desired.editions));
             let outlasted = std::mem::replace(&mut record.purges, purges.clone());
@@ -443,7 +447,9 @@ impl Entry {
     /// What the name's fact must become for this entry's sake, unless it is so already.
     fn revise(&mut self, fact: Option<&Fact>, reading: &Reading) -> Option<Fact> {
         let (ours, is_tied) = (self.desired(), self.live().is_some_and(|it| it.spec.is_tied));
-        let is_undone = self.record.confirmed.is_some_and(|it| reading.has_undone(it));
+        let since = self.live().and_then(|it| it.since).filter(|&it| reading.has(it));
+        let earliest = |it: Confirmation| Confirmation { mark: since.or(it.mark), ..it };
+        let is_undone = self.record.confirmed.is_some_and(|it| reading.has_undone(earliest(it)));
         let is_foreign = (self.record.register != Some(reading.identity) || is_undone)
             && matches!(self.standing, Standing::Stored | Standing::Confirmed);
         let is_free = fact.is_none_or(|it| it.desired.is_removed && it.desired.id != ours.id);

@@ -83,6 +83,9 @@ pub(super) struct Live {
     /// The current edition and the one on trial, as far as they are here and are not the spec's own.
     #[serde(default)]
     pub updates: Vec<Edition>,
+    /// As `Confirmation::mark`, but the earliest that any copy has passed on. A history that has it had the service.
+    #[serde(default, with = "Since::<51>")]
+    pub since: Option<Mark>,
 }
 
 impl Live {

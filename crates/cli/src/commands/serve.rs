@@ -147,7 +147,7 @@ impl Args {
         let id = creation::prepare(dir, &key, &spec.homes)?;
         let desired = Desired::new(id, self.workers);
         let homes = spec.homes.clone();
-        let definition = Definition { name: key.name.clone(), desired, spec };
+        let definition = Definition { name: key.name.clone(), desired, spec, since: None };
         definition.check().map_err(anyhow::Error::msg)?;
 
         let came = Arc::<AtomicUsize>::default();
@@ -171,7 +171,9 @@ impl Args {
         if !self.detach && dir.names().len() > homes.len() {
             creation::tie(dir, None, &key, id);
         }
-        let log = Log::new(dir, key.clone(), desired, self.workload.is_verbose(), homes.clone());
+        let mut log =
+            Log::new(dir, key.clone(), desired, self.workload.is_verbose(), homes.clone());
+        log.is_new = true;
         let stderr = (!self.detach).then(|| Stderr::new(dir, key.clone(), id));
         let mut service = Started {
             key,
@@ -288,8 +290,13 @@ impl Started<'_> {
                 },
             );
         }
-        self.log.poll(&mut io::stderr()).ok();
-        Ok(false)
+        let news = self.log.poll(&mut io::stderr());
+        news.map(|_| false).with_context(|| {
+            format!(
+                "lost sight of the service `{}`, so some of its stderr may not be shown",
+                self.key.name
+            )
+        })
     }
 
     /// As `Log::poll`, but it outlasts a restart of this machine's node.

@@ -6,6 +6,8 @@ mod outcome;
 mod printer;
 mod reminder;
 
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -51,7 +53,8 @@ pub struct Jobs<'a> {
     dir: &'a ClusterDir,
     node: Option<Node>,
     /// Once the nodes of its machine have been drained.
-    elsewhere: Option<Places>,
+    elsewhere: Arc<OnceLock<Places>>,
+    has_gone_elsewhere: bool,
     keeper: Option<(JobId, Stream)>,
     named_within: Duration,
     reminder: Reminder,
@@ -62,7 +65,8 @@ impl<'a> Jobs<'a> {
         Self {
             dir,
             node: None,
-            elsewhere: None,
+            elsewhere: Arc::default(),
+            has_gone_elsewhere: false,
             keeper: None,
             named_within: NAMED_WITHIN,
             reminder: Reminder::start(),
@@ -293,12 +297,19 @@ impl<'a> Jobs<'a> {
             |name: &String| self.dir.client(name).is_ok_and(|mut it| it.info(TIMEOUT).is_ok());
         let first = names.iter().position(answers).unwrap_or(0);
         names.rotate_left(first);
-        let (node, place) = self.join_anywhere(&Sockets::new(self.dir, &names))?;
+        let sockets = Sockets::new(self.dir, &names);
+        let (node, place) = self.join_anywhere(&sockets)?;
+        let elsewhere = self.elsewhere.clone();
         let joined = self.node.insert(node.clone()).clone();
         // It leaves a node that is drained or silent, even while it is blocked on its own output.
         thread::spawn(move || {
             thread::sleep(LOOK_EVERY);
-            while place.duty_within(TIMEOUT).is_ok_and(|it| !it.is_leaving()) {
+            while let Ok(duty) = place.duty_within(TIMEOUT) {
+                if duty.is_leaving() {
+                    // Its drain waits for this process, but the node may be gone by the next call.
+                    learn_places(&elsewhere, sockets.all());
+                    break;
+                }
                 thread::sleep(LOOK_EVERY);
             }
             node.disconnect();
@@ -311,18 +322,27 @@ impl<'a> Jobs<'a> {
         let here = |(node, socket): (Node, _)| (node.clone(), Place::local(&node, socket));
         match sockets.join() {
             Ok(Found::Joined(node, socket)) => return Ok(here((node, socket))),
-            Ok(Found::Leaving(name)) if self.elsewhere.is_none() => {
-                output::note(format_args!(
-                    "driftline: node {name} is being drained; trying other machines' nodes"
-                ));
-                let all = sockets.all();
-                self.elsewhere = all.iter().find_map(|it| Places::learn(it, all.to_vec()).ok());
+            Ok(Found::Leaving(name)) => {
+                if !std::mem::replace(&mut self.has_gone_elsewhere, true) {
+                    output::note(format_args!(
+                        "driftline: node {name} is being drained; trying other machines' nodes"
+                    ));
+                }
+                learn_places(&self.elsewhere, sockets.all());
             }
-            Err(error) if self.elsewhere.is_none() => return Err(error),
+            Err(error) if self.elsewhere.get().is_none() => return Err(error),
             _ => {}
         }
-        let far = self.elsewhere.as_ref().and_then(Places::join_any);
+        let far = self.elsewhere.get().and_then(Places::join_any);
         far.map_or_else(|| crew::join_open_node(sockets).map(here), Ok)
+    }
+}
+
+fn learn_places(places: &OnceLock<Places>, sockets: &[PathBuf]) {
+    if places.get().is_none()
+        && let Some(learnt) = sockets.iter().find_map(|it| Places::learn(it, sockets.to_vec()).ok())
+    {
+        places.set(learnt).ok();
     }
 }
 

@@ -48,6 +48,8 @@ pub struct Node {
     pub streams_with_one_copy: Option<u64>,
     #[serde(skip)]
     pub services: Option<u64>,
+    #[serde(skip)]
+    pub working_services: Vec<u64>,
     pub links: Option<u64>,
     /// The nodes that it depends on, and that have left a probe unanswered.
     pub suspects: Option<Vec<String>>,
@@ -120,13 +122,14 @@ impl Node {
             duty: identity.map(|it| it.duty),
             id: identity.map(|it| it.id.to_string()),
             zone: identity.map(|it| it.zone.clone()),
-            address: identity.map(|it| it.address),
+            address: identity.map(|it| it.address).filter(|it| it.port() != 0),
             ..Self::default()
         };
         let (info, usage) = match answer {
             Ok(answer) => answer,
             Err(error) => {
-                let is_down = matches!(error, ClientError::Unreachable { .. });
+                let is_forgotten = member.departed && node.address.is_none();
+                let is_down = is_forgotten || matches!(error, ClientError::Unreachable { .. });
                 let state = if is_down { State::Down } else { State::Silent };
                 return Self { state, trouble: Some(error.to_string()), ..node };
             }
@@ -138,6 +141,7 @@ impl Node {
             namesake: info.namesake,
             pid: Some(info.pid),
             services: Some(usage.services),
+            working_services: usage.working_services.clone(),
             release: Some(info.release),
             protocol: Some(info.protocol),
             uptime_s: Some(usage.uptime.as_secs()),

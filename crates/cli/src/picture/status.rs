@@ -66,9 +66,13 @@ pub fn take(dir: &ClusterDir) -> Result<(Status, Vec<Node>)> {
     let arbiter = roll(dir, &nodes);
     // To ask for the services would only wait for an arbiter that is lost.
     let has_arbiter = arbiter.iter().any(|it| it.trouble.is_none());
-    // One is asked all the same, since a survey that no node answers is void.
-    let bare = nodes.iter().filter(|it| it.state == State::Up && it.services == Some(0)).skip(1);
-    let bare = bare.map(|it| &*it.name).collect();
+    // One of this machine's is asked all the same, since a survey that no node answers is void.
+    let here = dir.names();
+    let asked = nodes.iter().position(|it| it.state == State::Up && here.contains(&it.name));
+    let is_bare = |(index, it): &(usize, &Node)| {
+        it.state == State::Up && it.services == Some(0) && Some(*index) != asked
+    };
+    let bare = nodes.iter().enumerate().filter(is_bare).map(|it| &*it.1.name).collect();
     let services = has_arbiter.then(|| services::survey_without(dir, None, &bare).ok()).flatten();
     Ok((Status::new(&nodes, arbiter, &services.map(|it| it.services).unwrap_or_default()), nodes))
 }
@@ -98,7 +102,7 @@ impl Status {
             arbiter_problems(&arbiter),
             register,
             node_problems(nodes),
-            service_problems(services),
+            service_problems(services, nodes),
             path_problems(&suspected, &unreachable, &detours),
         ]
         .concat();
@@ -182,9 +186,10 @@ fn register_problems(roll: &[MemberHealth]) -> Vec<String> {
     closed.into_iter().chain(disks).collect()
 }
 
-fn service_problems(services: &[Service]) -> Vec<String> {
+fn service_problems(services: &[Service], nodes: &[Node]) -> Vec<String> {
+    let working = BTreeSet::from_iter(nodes.iter().flat_map(|it| &it.working_services));
     let is_up = |it: &Service| {
-        it.leader().is_some_and(|it| it.1.workers.iter().any(|it| it.is_ready && !it.is_retiring))
+        it.leader().map_or(working.contains(&it.desired.id), |it| it.1.has_a_worker())
     };
     let down = services.iter().filter(|it| it.desired.workers > 0 && !is_up(it));
     let names = Vec::from_iter(down.map(|it| format!("~{}/{}", it.key.owner, it.key.name)));

@@ -25,6 +25,8 @@ pub struct Log<'a> {
     is_verbose: bool,
     /// Only the status is wanted.
     pub is_muted: bool,
+    /// The service has just been made on the `copies`, so its first leader is among them.
+    pub is_new: bool,
     leader: Option<Client>,
     /// The nodes that are likely to lead next.
     pub copies: Vec<String>,
@@ -54,6 +56,7 @@ impl<'a> Log<'a> {
             desired,
             is_verbose,
             is_muted: false,
+            is_new: false,
             leader: None,
             copies,
             term: 0,
@@ -92,7 +95,7 @@ impl<'a> Log<'a> {
         }
         match (Service { key: self.key.clone(), desired: self.desired, replicas }).leader() {
             Some((node, _)) => self.leader = self.dir.client(node).ok(),
-            None => self.copies.retain(|_| self.term == 0),
+            None => self.copies.retain(|_| self.is_new && self.term == 0),
         }
         Ok(heard)
     }

@@ -278,8 +278,8 @@ fn replicas(dir: &ClusterDir, nodes: Vec<String>, key: &Key) -> Result<Vec<(Stri
 
 type Replicas = BTreeMap<Key, Vec<(String, Replica)>>;
 
-/// Each service of which these nodes have a copy that nothing runs, with its node, unless another node has saved one. A
-/// node's own drain waits only for the copies that run.
+/// Each service of which these nodes have a copy that nothing runs, with its node, unless a node that stays has saved
+/// one. A node's own drain waits only for the copies that run.
 pub fn stranded_on(dir: &ClusterDir, nodes: &[String]) -> Result<Vec<(String, Key)>> {
     let (theirs, unheard) = gather(dir, nodes.to_vec(), None)?;
     anyhow::ensure!(
@@ -291,7 +291,9 @@ pub fn stranded_on(dir: &ClusterDir, nodes: &[String]) -> Result<Vec<(String, Ke
     if theirs.is_empty() {
         return Ok(Vec::new());
     }
-    let (all, _) = gather(dir, survey::names(&survey::members(dir, &[])?), None)?;
+    let mut staying = survey::members(dir, &[])?;
+    staying.retain(|it| it.identity.as_ref().is_some_and(|it| !it.duty.is_leaving()));
+    let (all, _) = gather(dir, survey::names(&staying), None)?;
     let is_kept = |copy: &Replica| {
         let mut others =
             all.get(&copy.key).into_iter().flatten().filter(|it| !nodes.contains(&it.0));

@@ -21,6 +21,7 @@ crate::tests! {
     a_keeper_that_is_cut_off_is_replaced_and_goes_when_the_cut_heals,
     a_job_outlives_a_keeper_that_is_given_up_while_the_other_lacks_the_arbiter,
     a_keeper_that_wins_after_it_was_given_up_gets_the_others_streams,
+    a_keeper_that_has_only_lost_a_writer_keeps_its_own_streams,
     output_that_is_read_from_a_keeper_that_gives_way_goes_on_at_the_other,
     a_job_is_called_lost_only_once_its_missing_keeper_is_known_to_be_dead,
     a_job_waits_while_a_keeper_is_cut_off_and_the_arbiter_is_down,
@@ -122,6 +123,41 @@ fn run_apart_from_the_arbiter(rig: Rig, line: &str) -> (Rig, String, [usize; 2])
 
 fn a_keeper_that_is_cut_off_is_replaced_and_goes_when_the_cut_heals() {
     cut_each_keeper_off(COUNTING);
+}
+
+/// The keepers are near their quota, so that what is written during the cut waits in the stream.
+fn a_keeper_that_has_only_lost_a_writer_keeps_its_own_streams() {
+    const WRITER: &str = "import os, time
+count, note = 0, os.open('saved', os.O_WRONLY | os.O_CREAT, 0o666)
+while not os.path.exists('stop'):
+    while count == 31 << 20 and not os.path.exists('go'): time.sleep(0.1)
+    count += os.write(2, b'#' * 65536)
+    os.pwrite(note, b'%12d' % count, 0)";
+    let (rig, dir) = (start(8, ArbiterKind::Etcd), tempfile::tempdir().unwrap());
+    let create = |name, text| std::fs::write(dir.path().join(name), text).unwrap();
+    let saved =
+        || std::fs::read_to_string(dir.path().join("saved")).ok()?.trim().parse::<usize>().ok();
+    create("writer.py", WRITER);
+    (0..3).for_each(|node| _ = ok(&rig, &format!("cordon n{node}")));
+    let mut run = driftline(&rig, "run --detach");
+    let id = run.arg("python3 writer.py | cat").current_dir(dir.path()).output().unwrap().stdout;
+    eventually("the first part", || saved().filter(|it| *it == 31 << 20));
+    let (last, pair) = (located(&rig, "cat").remove(0).0, keeper_ids(&rig));
+    assert!(keepers(&rig).contains(&last) && located(&rig, "python3")[0].0 != last);
+    let cut = Cut::Apart { victims: vec![last], one_way: false };
+    rig.0.cut(&cut, Traffic::All).unwrap();
+    let heals_at = Instant::now() + LONG;
+    await_new_keeper(&rig, &pair);
+    create("go", "");
+    eventually("a write beyond the quota", || saved().filter(|it| *it > 32 << 20));
+    sleep(heals_at.saturating_duration_since(Instant::now()));
+    create("stop", "");
+    rig.0.heal(&cut, Traffic::All).unwrap();
+    eventually("the replaced keeper's end", || (keeper_ids(&rig).len() == 2).then_some(()));
+    let attach = format!("attach {}", String::from_utf8(id).unwrap());
+    let said = driftline(&rig, &attach).output().unwrap().stderr;
+    let (given, saved) = (said.iter().filter(|it| **it == b'#').count(), saved().unwrap());
+    assert!(given >= saved, "writes of {saved} bytes had returned, and attach gave {given}");
 }
 
 fn a_signal_fails_no_write_that_waits_for_a_failover() {

@@ -24,6 +24,10 @@ crate::tests! {
     sigterm_waits_for_a_stage_whose_input_is_in_its_pipe,
     a_restarted_node_shows_those_that_left_before_it_started,
     its_listings_say_that_they_lack_those,
+    a_dead_node_that_every_daemon_has_forgotten_is_down_until_it_is_declared_dead,
+    sigterm_keeps_a_jobs_only_copy_beside_a_cordoned_node,
+    an_attach_that_is_blocked_outlasts_the_end_of_its_drained_node,
+    a_serve_that_has_lost_its_node_does_not_end_in_success,
     a_node_that_is_down_is_known_by_its_last_run,
     a_daemon_that_stops_with_saved_bytes_fails_and_says_so,
     a_name_that_two_daemons_have_is_a_problem_and_is_not_drained,
@@ -135,6 +139,66 @@ fn a_restarted_node_shows_those_that_left_before_it_started() {
         let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert!(said.contains(words), "{said}");
     }
+}
+
+fn a_dead_node_that_every_daemon_has_forgotten_is_down_until_it_is_declared_dead() {
+    let rig = restart_n0_after_n2_has_left();
+    (0..2).for_each(|node| rig.0.kill(node));
+    (0..2).for_each(|node| rig.0.restart(node).unwrap());
+    let machine = rig.machine_with_only(0);
+    let run = |words| driftline(&rig, words).env("DRIFTLINE_DIR", machine.path()).output().unwrap();
+    let status = || String::from_utf8(run("status").stdout).unwrap();
+    assert!(status().contains("down: n2"), "{}", status());
+    assert!(String::from_utf8_lossy(&run("wait 0123456789ab").stderr).contains("came from n2"));
+    assert!(run("declare-dead n2 --discard").status.success());
+    eventually("it is forgotten", || (!status().contains("n2")).then_some(()));
+}
+
+fn sigterm_keeps_a_jobs_only_copy_beside_a_cordoned_node() {
+    let rig = Rig::start();
+    ok(&rig, "cordon n0");
+    let id = driftline(&rig, "run --detach").arg("seq 1000").output().unwrap().stdout;
+    let id = String::from_utf8(id).unwrap();
+    ok(&rig, &format!("wait {id}"));
+    rig.0.kill(1);
+    let has_left =
+        || matches!(rig.ask(2, Request::Departed), Response::Roster(it) if !it.is_empty());
+    eventually("its lease ends", || has_left().then_some(()));
+    terminate(&rig, 2);
+    eventually("its drain", || log_of(&rig, 2).find("and then stopping"));
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(!log_of(&rig, 2).contains("stopping at once"));
+    rig.0.restart(1).unwrap();
+    assert_eq!(ok(&rig, &format!("attach {id}")).lines().count(), 1000);
+}
+
+fn an_attach_that_is_blocked_outlasts_the_end_of_its_drained_node() {
+    let rig = start(4, ArbiterKind::Embedded);
+    let id = driftline(&rig, "run --detach").arg("seq 1000000").output().unwrap().stdout;
+    let (id, machine) = (String::from_utf8(id).unwrap(), rig.machine_with_only(0));
+    let mut attach = driftline(&rig, &format!("attach {id}"));
+    attach.env("DRIFTLINE_DIR", machine.path()).stdout(Stdio::piped());
+    let mut attach = Running(attach.spawn().unwrap());
+    let mut lines = BufReader::new(attach.0.stdout.take().unwrap()).lines();
+    lines.next().unwrap().unwrap();
+    ok(&rig, "drain n0");
+    rig.0.kill(0);
+    assert!(lines.map(|it| it.unwrap().parse::<u32>().unwrap()).eq(2..=1_000_000));
+    assert!(attach.0.wait().unwrap().success());
+}
+
+fn a_serve_that_has_lost_its_node_does_not_end_in_success() {
+    let rig = start(4, ArbiterKind::Embedded);
+    let machine = rig.machine_with_only(0);
+    let mut serve = driftline(&rig, "serve --workers 1 --listen n1=127.0.0.1:7000 -- cat");
+    serve.env("DRIFTLINE_DIR", machine.path()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut serve = Running(serve.spawn().unwrap());
+    BufReader::new(serve.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    ok(&rig, "drain n0");
+    rig.0.kill(0);
+    kill_process(Pid::from_child(&serve.0), Signal::TERM).unwrap();
+    let said = std::io::read_to_string(serve.0.stderr.take().unwrap()).unwrap();
+    assert!(!serve.0.wait().unwrap().success() && said.contains("may not be shown"), "{said}");
 }
 
 fn its_listings_say_that_they_lack_those() {

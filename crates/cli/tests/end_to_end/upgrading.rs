@@ -2,6 +2,7 @@
 
 use std::process::Stdio;
 
+use driftline_client::Node;
 use serde_json::Value;
 
 use crate::sandbox::{Sandbox, eventually, text};
@@ -39,7 +40,7 @@ fn a_drain_that_cannot_end_is_called_off() {
     let sandbox = Sandbox::with_cluster(3);
     let first = of_each_node(&sandbox, "id");
     let socket = sandbox.path().join("cluster/sockets/n0.clients");
-    let immovable = driftline_client::Node::connect_at(socket).unwrap();
+    let immovable = Node::connect_at(socket).unwrap();
     sandbox.fails("upgrade --timeout 10s", 1, &["called off", "is not movable", "run it again"]);
     assert_eq!(of_each_node(&sandbox, "duty"), ["open"; 3]);
     assert_eq!(of_each_node(&sandbox, "id"), first);
@@ -63,27 +64,39 @@ fn the_version_names_the_commit_and_the_protocol() {
 }
 
 /// An operator's `command` comes while the upgrade waits for the drain of n0. Returns what the upgrade says, and n0's duty.
-fn meet_an_upgrade(command: &str, flags: &str) -> (String, Value) {
-    let sandbox = Sandbox::with_cluster(4);
-    let first = of_each_node(&sandbox, "id");
+fn meet_an_upgrade(
+    flags: &str,
+    meanwhile: impl FnOnce(&Sandbox, &mut Option<Node>),
+) -> (String, Vec<Value>) {
+    let sandbox = Sandbox::with_cluster(5);
     let socket = sandbox.path().join("cluster/sockets/n0.clients");
-    let _immovable = driftline_client::Node::connect_at(socket).unwrap();
+    let mut immovable = Some(Node::connect_at(socket).unwrap());
     let mut upgrade = sandbox.command(&format!("upgrade {flags}"));
     let upgrade = upgrade.stderr(Stdio::piped()).spawn().unwrap();
     eventually("it drains n0", || of_each_node(&sandbox, "duty")[0] == "draining");
-    sandbox.run(command);
+    meanwhile(&sandbox, &mut immovable);
     let ended = upgrade.wait_with_output().unwrap();
-    assert!(!ended.status.success() && of_each_node(&sandbox, "id")[0] == first[0]);
-    (text(&ended.stderr), of_each_node(&sandbox, "duty").remove(0))
+    assert!(!ended.status.success());
+    (text(&ended.stderr), of_each_node(&sandbox, "duty"))
 }
 
 #[test]
 fn a_drain_that_is_called_off_leaves_a_cordon_that_has_come_meanwhile() {
-    assert_eq!(meet_an_upgrade("cordon n0", "--timeout 10s").1, "cordoned");
+    let (_, duties) = meet_an_upgrade("--timeout 10s", |sandbox, _| {
+        sandbox.fails("drain n0", 1, &["for a restart, which will open it"]);
+        sandbox.ok("cordon n0");
+    });
+    assert_eq!(duties[0], "cordoned");
 }
 
 #[test]
 fn it_stops_at_a_node_that_an_operator_has_begun_to_drain_meanwhile() {
-    let (said, duty) = meet_an_upgrade("drain n0 --timeout 1s", "--timeout 30s");
-    assert!(said.contains("a restart would open it") && duty == "draining", "{duty}: {said}");
+    let (said, duties) = meet_an_upgrade("--timeout 60s", |sandbox, immovable| {
+        sandbox.ok("drain n1");
+        immovable.take();
+    });
+    assert!(
+        said.contains("a restart would open it") && duties[1] == "drained",
+        "{duties:?}: {said}"
+    );
 }

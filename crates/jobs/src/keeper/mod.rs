@@ -202,9 +202,11 @@ impl Keeper {
     }
 
     /// Jobs read up to half of the user's quota of memory, so that the keepers of another node fit in too.
+    /// A keeper's state must also stay small enough to move, or it could have no copy on another node.
     fn is_at_quota(&mut self, cx: &Context) -> bool {
         let own = self.charge(cx);
         own >= cx.memory_left_by(self.site.usage.total() - own).min(cx.memory_quota() / 2)
+            || self.record.unread() >= driftline_core::STATE_BYTES_MAX as u64 / 2
     }
 
     /// Returns how much unread output its user's keepers now have on this node.
@@ -234,6 +236,9 @@ impl Keeper {
         let Some(theirs) = self.heard().map(|it| it.positions.clone()) else { return };
         self.reachability.watch(cx, self.sources.iter().filter_map(|it| it.descriptor));
         for (index, (source, peer)) in self.sources.iter_mut().zip(theirs).enumerate() {
+            if source.has_an_offer() && !source.has_looked {
+                wake_later(cx);
+            }
             source.watch(cx);
             match self.record.spools.get(index).filter(|_| is_full && !source.position.has_ended) {
                 None => source.pump(cx, peer, CHUNK_BYTES),
@@ -263,7 +268,7 @@ impl Keeper {
             return result.map(drop).or(Err(Refused));
         }
         if let Some(source) = self.sources.iter_mut().find(|it| it.watching == Some(call)) {
-            return source.on_watched(result);
+            return source.on_watched(cx, result);
         }
         if let Some(outcome) = self.relayed.completed(call, &result) {
             return outcome;
@@ -403,6 +408,7 @@ impl Program for Keeper {
 
     fn timer(&mut self, cx: &mut Context, _: u64) {
         self.is_resting = false;
+        self.sources.iter_mut().for_each(|it| it.has_looked = false);
         self.step(cx);
     }
 

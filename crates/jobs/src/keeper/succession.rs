@@ -79,12 +79,14 @@ impl Keeper {
         for (_, ended) in duplicates.extract_if(.., |it| !originals.contains(&it.0)) {
             cx.call(Request::Close(ended));
         }
+        let duplicate_of = |original| duplicates.iter().find(|it| it.0 == original).map(|it| it.1);
+        let unduplicated = originals.iter().find(|it| duplicate_of(**it).is_none());
         let untried = self.sources.iter().skip(*probed);
         *probed += untried.take_while(|it| it.descriptor.is_none()).count();
         let untried = self.sources.get(*probed).and_then(|it| it.descriptor).filter(|_| !*has_won);
         let listen = |name| Request::Listen { name, framing: Framing::Messages, backlog: BACKLOG };
         let name = full_name(cx, id);
-        *pending = Some(match (originals.get(duplicates.len()), *sockets) {
+        *pending = Some(match (unduplicated, *sockets) {
             _ if self.reception.is_none() => (cx.call(listen(name)), Purpose::Listener),
             (Some(&next), _) => (cx.call(Request::Duplicate(next)), Purpose::Duplicate(next)),
             // At offset 0 it frees nothing.
@@ -118,7 +120,8 @@ impl Keeper {
                     is_removed: self.is_removed,
                     ..Self::new(self.record.clone(), sources)
                 };
-                let give = duplicates.iter().map(|it| it.1).chain([theirs]).collect();
+                let give = originals.iter().filter_map(|it| duplicate_of(*it));
+                let give = give.chain([theirs]).collect();
                 let launch = Launch {
                     kind: KIND.to_owned(),
                     command: format!("job {id}"),

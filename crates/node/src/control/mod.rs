@@ -20,7 +20,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 pub use destination::{Destination, allows};
 pub use driftline_arbiter::MemberHealth;
-use driftline_codec::New;
+use driftline_codec::{New, Since};
 use driftline_core::{Id, InboxView, MoveOutcome, NodeId, ProcessId, ReferenceView, Usage};
 use driftline_pki::{AdminProof, IssuedPass, PublicKey};
 pub use job_id::JobId;
@@ -342,6 +342,9 @@ pub struct NodeUsage {
     pub load: NodeLoad,
     /// How many it has anything of, whoever owns them.
     pub services: u64,
+    /// The identifiers of those that it leads and that have a worker, for a caller who may not list them here.
+    #[serde(with = "Since::<51>")]
+    pub working_services: Vec<u64>,
 }
 
 /// What the node holds for its clients, outside their streams.

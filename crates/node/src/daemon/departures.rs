@@ -3,12 +3,15 @@
 //! The arbiter lists only those that it has. So when a command of this machine first asks which have departed, the
 //! daemon asks a few other nodes. It can then name those nodes, and reach the ones that lack only the arbiter.
 
+use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
+use driftline_core::Duty;
 use mio::Interest;
 use mio::net::UnixStream;
 
 use super::Daemon;
+use crate::Identity;
 use crate::control::{Asker, Client, Departing, Incoming, Notice, Request, Response};
 use crate::token::Source;
 use crate::users::Owner;
@@ -31,7 +34,20 @@ pub(super) struct Departures {
 
 impl Daemon {
     pub(super) fn departed(&self) -> Response {
-        Response::Roster(self.peers.departed().map(Into::into).collect())
+        let mut all = Vec::from_iter(self.peers.departed().map(Identity::from));
+        // The arbiter remembers a node that may be alive for longer than any daemon does, but gives only its name.
+        for (id, name) in self.peers.missing.iter().cloned() {
+            // While its register is closed, it misses a stand-in that has no node's name.
+            let is_a_node = driftline_pki::server_name(&name).is_ok();
+            if is_a_node
+                && self.peers.names.find(&name).is_none()
+                && all.iter().all(|it| it.name != name)
+            {
+                let (zone, address) = (String::new(), (Ipv4Addr::UNSPECIFIED, 0).into());
+                all.push(Identity { id, name, zone, address, duty: Duty::Open });
+            }
+        }
+        Response::Roster(all)
     }
 
     /// Says whether the asker gets its reply later. Only the first inquiry keeps anyone waiting.

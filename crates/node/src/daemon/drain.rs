@@ -45,6 +45,8 @@ pub(super) struct Evacuation {
     next_round: Instant,
     termination: Option<Termination>,
     deadline: Option<Deadline>,
+    /// An upgrade has asked for it, and may restart the node at any moment.
+    is_for_restart: bool,
 }
 
 /// What SIGTERM has asked for.
@@ -79,6 +81,13 @@ impl Daemon {
         duty: Duty,
         close_doors: bool,
     ) -> Result<Response, Refusal> {
+        if self.evacuation.as_ref().is_some_and(|it| it.is_for_restart) {
+            return Err(Refusal::Failed(
+                "an upgrade is draining it for a restart, which will open it; try again once it is \
+                 back, or `driftline cordon` it first"
+                    .into(),
+            ));
+        }
         self.take_duty(duty, close_doors)?;
         self.is_operators_drain = true;
         Ok(Response::Drain(self.drain_report()))
@@ -91,7 +100,9 @@ impl Daemon {
             RestartStep::Drain => Duty::Draining,
             RestartStep::CallOff => self.registrar.lasting_duty(),
         };
-        self.take_duty(duty, false)
+        let report = self.take_duty(duty, false)?;
+        self.evacuation.iter_mut().for_each(|it| it.is_for_restart = true);
+        Ok(report)
     }
 
     pub(super) fn set_deadline(
@@ -225,16 +236,7 @@ impl Daemon {
         if !*waits_for_readers || now - *since < last_moment {
             return false;
         }
-        let is_a_reader_here = |end: &EndView| {
-            let anchor = self.core.owner_of(end.reference).and_then(|it| self.host.anchor_of(it));
-            (end.direction, end.node) == (Direction::Read, self.core.id())
-                && anchor != Some(Anchor::Connection)
-        };
-        let unread =
-            self.core.inboxes_after(None).filter(|it| it.ends.iter().any(is_a_reader_here));
-        let bytes: u64 = unread.map(|it| it.queued_bytes).sum();
-        let is_held =
-            bytes > 0 || self.host.may_have_unread_input() || self.core.single_copies() > 0;
+        let (bytes, is_held) = (self.unread_bytes(), self.has_saved_bytes_to_lose());
         if is_held && !self.front.doors().is_handing_over {
             *since = now - last_moment;
         }
@@ -246,6 +248,24 @@ impl Daemon {
             );
         }
         is_held
+    }
+
+    /// In the streams of the programs that are still here.
+    fn unread_bytes(&self) -> u64 {
+        let is_a_reader_here = |end: &EndView| {
+            let anchor = self.core.owner_of(end.reference).and_then(|it| self.host.anchor_of(it));
+            (end.direction, end.node) == (Direction::Read, self.core.id())
+                && anchor != Some(Anchor::Connection)
+        };
+        let unread =
+            self.core.inboxes_after(None).filter(|it| it.ends.iter().any(is_a_reader_here));
+        unread.map(|it| it.queued_bytes).sum()
+    }
+
+    fn has_saved_bytes_to_lose(&self) -> bool {
+        self.unread_bytes() > 0
+            || self.host.may_have_unread_input()
+            || self.core.single_copies() > 0
     }
 
     pub(super) fn drain_report(&self) -> DrainReport {
@@ -311,9 +331,11 @@ impl Daemon {
         let left = Holdings { unannounced: false, forwards: 0, relaying, ..report.left };
         // Without the arbiter one silent node holds a drain up, though there may be nothing to hand over.
         let idle = !report.announced && left == Holdings::default() && waited > DEADLINE;
+        // A cordoned node shows that the whole cluster is not being stopped.
+        let is_outlived = || self.peers.names.staying().iter().any(|&it| it != self.core.id());
         if report.is_done() || idle {
             info!("stopping, with {} processes moved and nothing left", report.moved);
-        } else if report.targets == 0 {
+        } else if report.targets == 0 && !(is_outlived() && self.has_saved_bytes_to_lose()) {
             warn!("stopping at once, as no other node is open; left here: {left:?}");
         } else if waited >= timeout {
             warn!("stopping before the drain has ended; left here: {left:?}");
@@ -340,6 +362,7 @@ impl Evacuation {
             next_round: Instant::now(),
             termination: None,
             deadline: None,
+            is_for_restart: false,
         })
     }
 

@@ -84,13 +84,11 @@ impl Refused {
             TargetFull { .. }
             | OverQuota
             | RestoreFailed(_)
-            | TargetSilent
             | Cordoned
             | NoSuchNode(_)
             | AlreadyThere => (false, true),
-            NotQuiet | PeerUnreachable(_) | NoVerdict | TooMuchShared | AlreadyMoving => {
-                (false, false)
-            }
+            NotQuiet | TargetSilent | PeerUnreachable(_) | NoVerdict | TooMuchShared
+            | AlreadyMoving => (false, false),
         };
         self.why = Some(match why {
             // The host still has it, so the core must have seen its exit begin.
@@ -146,9 +144,11 @@ mod tests {
         let now = Instant::now();
         let mut it = Refused::new(now);
         for _ in 0..100 {
-            for why in
-                [MoveRefusal::NotQuiet, MoveRefusal::SaveFailed("a directory is open".into())]
-            {
+            for why in [
+                MoveRefusal::NotQuiet,
+                MoveRefusal::TargetSilent,
+                MoveRefusal::SaveFailed("a directory is open".into()),
+            ] {
                 refuse(&mut it, now, now, why);
                 assert!(it.lasting_reason_since(now).is_none());
             }

@@ -334,6 +334,7 @@ impl Daemon {
             host: self.host.usage(),
             load: self.host.load(),
             services: self.front.service_count() as u64,
+            working_services: self.front.working_services(),
             clients: self.clients.usage(),
             budget_bytes: self.budget_bytes,
             single_copies: self.core.single_copies(),

@@ -199,8 +199,12 @@ fn a_user_cannot_fill_a_nodes_disk_with_them() {
     };
     let desired = Desired { version: 1, ..Desired::new(1, 0) };
     let create = |index: usize| {
-        let definition =
-            service::Definition { name: index.to_string(), desired, spec: spec.clone() };
+        let definition = service::Definition {
+            name: index.to_string(),
+            desired,
+            spec: spec.clone(),
+            since: None,
+        };
         eventually("the disk keeps up", || {
             let ((answer, writer), here) = (bob.pipe().unwrap(), id_of(&rig, 0).0);
             bob.launch(CONTROLLER_KIND, "", &creation(&definition), vec![writer.into()], here)
@@ -291,7 +295,7 @@ fn a_node_takes_no_peers_word_for_an_administrator_even_after_a_restart() {
         nodes: Default::default(),
     };
     let desired = Desired { version: 1, ..Desired::new(1, 0) };
-    let definition = service::Definition { name: "low".into(), desired, spec };
+    let definition = service::Definition { name: "low".into(), desired, spec, since: None };
     ADMIN
         .node(&rig, 0)
         .launch(CONTROLLER_KIND, "", &creation(&definition), Vec::new(), id_of(&rig, 0).0)

@@ -308,8 +308,13 @@ fn a_drain_waits_for_the_copies_that_a_closed_register_keeps_from_running() {
     story.check();
     story.rig.0.kill_all();
     story.restart(&[0, 1, 3, 4, 5]);
-    await_roster(&story.rig, NODES - 1);
-    let drained = Machine::of(&story.rig, 0).run("drain n3 n4 n5 --timeout 20s");
+    eventually("the roster", || {
+        use driftline_node::control::{Request, Response};
+        matches!(story.rig.ask(0, Request::Roster), Response::Roster(it) if it.len() == NODES - 1)
+            .then_some(())
+    });
+    assert!(Machine::of(&story.rig, 0).run("drain n3").status.success());
+    let drained = Machine::of(&story.rig, 0).run("drain n4 n5 --timeout 20s");
     let said = String::from_utf8_lossy(&drained.stderr);
     assert!(!drained.status.success() && said.contains("to save the service `a`"), "{said}");
 }

@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftline_arbiter::register::Mark;
+use driftline_codec::Since;
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
@@ -116,6 +118,9 @@ pub struct Definition {
     pub name: String,
     pub desired: Desired,
     pub spec: Spec,
+    /// From a leader to its recruit: the earliest point at which the register is known to have had the service.
+    #[serde(with = "Since::<51>")]
+    pub since: Option<Mark>,
 }
 
 /// A name is also part of a file's.

@@ -167,3 +167,9 @@ impl LogLine {
             }
     }
 }
+
+impl Status {
+    pub fn has_a_worker(&self) -> bool {
+        self.workers.iter().any(|it| it.is_ready && !it.is_retiring)
+    }
+}
