@@ -65,6 +65,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Telling when a node is overloaded, and reporting on a run that was](measuring-overload.md)
 - [Why a flooded node held three times its budget](budget-overrun.md)
 - [One budget for all that a node sends](one-budget-for-a-node.md)
+- [The room for huge frames](room-for-huge-frames.md)
 
 ## The network
 
@@ -72,6 +73,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Links under the mesh](links-under-the-mesh.md)
 - [Channels in the daemon: their socket, their keys, and when TCP is tried](channels-in-the-daemon.md)
 - [Channels under faults, on real nodes](channels-under-faults.md)
+- [A lone write goes whole](a-lone-write-goes-whole.md)
 
 ## The arbiter
 
@@ -79,6 +81,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [The arbiter never trusts a disk](arbiter-disks.md)
 - [Verdicts are forgotten by era](arbiter-eras.md)
 - [A small durable register in the arbiter](register.md)
+- [A register that goes back](a-register-that-goes-back.md)
 
 ## The peak
 
@@ -120,6 +123,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [`run` without its node](run-without-its-node.md)
 - [A program's own sockets](own-sockets.md)
 - [Stages and their machine's Unix servers](unix-servers.md)
+- [The caller describes, and the node never guesses](the-caller-describes.md)
 
 ## Moving real programs
 
@@ -143,6 +147,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Upgrades without a stop](upgrades.md)
 - [Packages, checking a machine, and the commit in `--version`](packages.md)
 - [Trying to break sockets and services](trying-to-break-sockets-and-services.md)
+- [How a writer learns that its bytes were left unread](unread-bytes-are-a-reset.md)
 
 ## The libraries
 

@@ -8,6 +8,8 @@ Status: fixed
 
 **Fix.** Tries come in passes over all targets, with no pause between targets in the first pass or in one that a deadline waits for. A deadline ends a process only if every target has refused it since the deadline's step fell due, or if the reason is its own. A refusal of the moment, such as a peer that is silent, ends nothing.
 
+An independent test of that fix paused the only target for 3 s, and its silence counted as a refusal. It no longer does: a target that is dead leaves the roster.
+
 The count of four remains for a program that cannot be saved, since nothing says whether an open directory will be closed a moment later.
 
 **Tests.** `daemon::refusals::tests`.

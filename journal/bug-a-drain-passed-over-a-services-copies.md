@@ -8,6 +8,8 @@ Status: fixed
 
 **Fix.** `drain` and `leave` also ask which copies the nodes have on their disks, and wait until a node outside the drain has saved each at the same version or a later one. They name the service meanwhile.
 
+An independent test of that fix drained the three nodes in turn, and each drain counted the copies on the others. Only nodes that stay count now.
+
 **Test.** `a_drain_waits_for_the_copies_that_a_closed_register_keeps_from_running`.
 
 ## Beside it

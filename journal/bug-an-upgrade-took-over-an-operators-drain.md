@@ -8,6 +8,8 @@ Status: fixed
 
 **Fix.** A drain for a restart has requests of its own, which never end or take over an operator's. The node reports whose drain it has, and the command asks again before each batch and each restart. To look again in the command alone would have left a race.
 
+An independent test of that fix drained a node between the upgrade's last look and its SIGTERM, and lost 4 of 6 jobs. A node that is being drained for a restart now refuses an operator's drain.
+
 A node that speaks protocol 50 cannot say. There, a drain that the upgrade's journal does not list counts as an operator's, and the older requests are used.
 
 **Tests.** In `upgrading`: `it_stops_at_a_node_that_an_operator_has_begun_to_drain_meanwhile` and `a_drain_that_is_called_off_leaves_a_cordon_that_has_come_meanwhile`.

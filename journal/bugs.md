@@ -106,6 +106,8 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [What a stage left in its temporary directory was destroyed](bug-what-a-stage-left-was-destroyed.md)
 - [Writers that paused in the middle of large calls were dropped](bug-writers-that-paused-in-large-calls-were-dropped.md)
 - [Writes waited in silence for memory that nobody would free](bug-writes-waited-in-silence-for-memory.md)
+- [`attach` and `serve` fared badly when their node had left](bug-commands-that-lost-their-node.md)
+- [Nodes that stood still together lost each other](bug-nodes-that-stood-still-together-lost-each-other.md)
 
 ## Fixed
 
@@ -514,6 +516,72 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [The watchdogs could end a daemon that was only slow](bug-watchdogs-ended-a-slow-daemon.md)
 - [What a stage left running was killed](bug-what-a-stage-left-running-was-killed.md)
 - [Writing to `/dev/null` kept a stage where it was](bug-writing-dev-null-pinned-a-stage.md)
+- [A broken pipeline passed its trial](bug-a-broken-pipeline-passed-its-trial.md)
+- [A bystander's wrong MTU stopped a FIFO for good](bug-a-bystanders-wrong-mtu-stopped-a-fifo.md)
+- [A close did not end a wait among many calls](bug-a-close-did-not-end-a-wait-among-many-calls.md)
+- [A dead bystander and a backlog stopped new pipes for good](bug-a-dead-bystander-stopped-new-pipes.md)
+- [A dead worker passed for ready](bug-a-dead-worker-passed-for-ready.md)
+- [A drain's deadline ended stages that could move](bug-a-deadline-ended-stages-that-could-move.md)
+- [A door dropped one urgent byte and added another](bug-a-door-changed-urgent-bytes.md)
+- [A door reset clients that only waited](bug-a-door-reset-clients-that-only-waited.md)
+- [A drain passed over a service's only copies](bug-a-drain-passed-over-a-services-copies.md)
+- [A refused duplicate was reported as a lost writer](bug-a-duplicate-kept-its-originals-wrong-guess.md)
+- [A file behind a link passed for absent](bug-a-file-behind-a-link-passed-for-absent.md)
+- [One flipped bit removed a service](bug-a-flipped-bit-removed-a-service.md)
+- [A flush after a move never returned](bug-a-flush-after-a-move-never-returned.md)
+- [A backlog on a mirror's node stopped a byte on an idle one](bug-a-full-mirror-stopped-writes-on-an-idle-node.md)
+- [A healed cut destroyed a job's saved output](bug-a-healed-cut-destroyed-saved-output.md)
+- [A job passed a masked file for absent](bug-a-job-passed-a-masked-file-for-absent.md)
+- [A line that named a link failed](bug-a-line-that-named-a-link-failed.md)
+- [A line's signals were sent as root](bug-a-lines-signals-were-sent-as-root.md)
+- [A link of many objects was refused](bug-a-link-of-many-objects-was-refused.md)
+- [A linked directory lost its name](bug-a-linked-directory-lost-its-name.md)
+- [A leader without followers replaced no worker](bug-a-lone-leader-replaced-no-worker.md)
+- [A mask opened closed directories](bug-a-mask-opened-closed-directories.md)
+- [A member's reload kept a certificate that its file no longer named](bug-a-members-reload-kept-its-old-certificate.md)
+- [A move gave a bound UDP socket another address](bug-a-move-changed-a-udp-sockets-address.md)
+- [A move froze the dropped pages of a mapped file](bug-a-move-froze-dropped-pages.md)
+- [A move took received bytes back from a TCP pair](bug-a-move-took-received-bytes-back.md)
+- [A node with many peers heard of its losses late](bug-a-node-with-many-peers-heard-of-losses-late.md)
+- [A lookup of a pid led out of a sandbox](bug-a-pid-lookup-led-out-of-a-sandbox.md)
+- [A refused dump cleared a program's tile registers](bug-a-refused-dump-cleared-tile-registers.md)
+- [A rerun built on the lost run's directory](bug-a-rerun-built-on-the-lost-runs-directory.md)
+- [A result missed a mount](bug-a-result-missed-a-mount.md)
+- [A retired worker was called lost](bug-a-retired-worker-was-called-lost.md)
+- [A worker that came back displaced its successor](bug-a-returning-worker-displaced-its-successor.md)
+- [A stage followed another machine's link](bug-a-stage-followed-another-machines-link.md)
+- [A stall destroyed what an idle sharer had borrowed](bug-a-stall-destroyed-a-loan.md)
+- [A starved node without UDP passed for one behind a filter](bug-a-starved-node-without-udp-passed-for-filtered.md)
+- [A node's stop dropped an only copy](bug-a-stop-dropped-an-only-copy.md)
+- [A swamped arbiter gave held names away](bug-a-swamped-arbiter-gave-names-away.md)
+- [A timer dropped output on its way to the caller's file](bug-a-timer-dropped-output.md)
+- [A trial cluster took a real node's services](bug-a-trial-cluster-took-a-real-nodes-services.md)
+- [A truncated ring killed the daemon](bug-a-truncated-ring-killed-the-daemon.md)
+- [A request that waited for a minute was dropped](bug-a-waiting-request-was-dropped.md)
+- [One writer behind a wrong MTU stopped a FIFO for all](bug-a-writer-behind-a-wrong-mtu-stopped-a-fifo.md)
+- [An interrupt let a later stage publish a part](bug-an-interrupt-let-a-later-stage-publish-a-part.md)
+- [An upload that no worker had read ended cleanly](bug-an-unread-upload-ended-cleanly.md)
+- [An upgrade took over an operator's drain or cordon](bug-an-upgrade-took-over-an-operators-drain.md)
+- [Bytes for a declared path where nobody listened vanished with status 0](bug-bytes-for-a-vacant-path-vanished.md)
+- [Commands forgot a node that the arbiter still missed](bug-commands-forgot-a-missing-node.md)
+- [`df` gave a masked disk no room](bug-df-gave-a-masked-disk-no-room.md)
+- [Four faults of the operator's tools](bug-four-faults-of-the-operators-tools.md)
+- [Invitations lapsed before slow writes came](bug-invitations-lapsed-before-slow-writes-came.md)
+- [Java dropped most of a gzip input](bug-java-dropped-most-of-a-gzip-input.md)
+- [A late peer passed for a silent one](bug-late-passed-for-silent.md)
+- [Many duplicates at once aborted a node](bug-many-duplicates-aborted-a-node.md)
+- [Passed sockets stopped all of a user's streams](bug-passed-sockets-stopped-all-of-a-users-streams.md)
+- [The transport paced by a queue that had gone](bug-pauses-followed-a-queue-that-had-gone.md)
+- [Slow peers filled the room for huge frames](bug-slow-peers-filled-the-room-for-huge-frames.md)
+- [Some writers never got their turn at a full inbox](bug-some-writers-never-got-their-turn.md)
+- [Suspicions outlasted a brief partition by ten seconds](bug-suspicions-outlasted-a-brief-partition.md)
+- [The arbiter asked too little of its disk](bug-the-arbiter-asked-too-little-of-its-disk.md)
+- [The guide to deployment began with root everywhere](bug-the-guide-began-with-root-everywhere.md)
+- [The ring made the thread sanitizer fail a sound program](bug-the-ring-failed-the-thread-sanitizer.md)
+- [Three seeds that the fixes of the rations turned up](bug-three-seeds-that-the-fixes-of-the-rations-turned-up.md)
+- [Tools failed for a file that nobody has](bug-tools-failed-for-a-file-that-nobody-has.md)
+- [The tries of many nodes added up at a slow machine](bug-tries-add-up-at-a-slow-machine.md)
+- [What a stage left was open to all users](bug-what-a-stage-left-was-open-to-all.md)
 
 ## No defect
 
