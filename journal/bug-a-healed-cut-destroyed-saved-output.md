@@ -12,7 +12,7 @@ Status: fixed
 | Delay the handover until the stream is read | A keeper at its quota does not read, so the replaced one would stay for as long. |
 | A new condition to wait for | Programs cast those to numbers, and a wait for it could not move while a cluster speaks protocol 50. |
 | Say in the status whether the reader itself was given up, and ask that once before the swap | Built. An existing test then lost its job in 3 runs of 4 on busy cores. Probably the keeper's own copy of the stream had yet to hear that it was replaced. |
-| **The same, but keep the other descriptor, and ask again until the stream ends** | Chosen. |
+| **The same, but keep the other descriptor, and ask again until the stream ends** | Chosen. Another test then hung in 2 runs of 5, as no signal reached the stage. A socket is therefore swapped if its writing half is lost, too. That may also have caused the failure above. |
 
 A descriptor can now change while a keeper duplicates its streams for a new peer, so the duplicates are matched by their originals and no longer by their order.
 

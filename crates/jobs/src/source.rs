@@ -106,7 +106,8 @@ impl Source {
     ) -> Result<(), Refused> {
         self.watching = None;
         match result.or(Err(Refused))? {
-            Reply::Status(status) if status.is_given_up || status.reading_lost => {
+            // A stage's socket also carries signals to it.
+            Reply::Status(it) if it.is_given_up || it.reading_lost || it.writing_lost => {
                 self.end(cx, true)
             }
             Reply::Status(_) => {}
