@@ -21,8 +21,13 @@ fn every_saved_byte_is_read_after_a_node_has_stood_still() {
     outlast(&Rig::start(), 1, |it, node| it.pause(node), |it, node| it.resume(node));
 }
 
+/// Nodes that woke together would keep each other, so each wakes only when the last has given the others up.
 fn so_it_is_after_all_nodes_have() {
-    outlast(&Rig::start(), NODES, |it, node| it.pause(node), |it, node| it.resume(node));
+    let wake = |cluster: &Cluster, node| {
+        cluster.resume(node);
+        sleep(Duration::from_secs(2));
+    };
+    outlast(&Rig::start(), NODES, |it, node| it.pause(node), wake);
 }
 
 fn so_it_is_after_the_network_has_delivered_nothing() {
