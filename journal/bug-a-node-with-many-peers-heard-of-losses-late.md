@@ -1,5 +1,7 @@
 # A node with many peers heard of its losses late
 
+Status: partly fixed
+
 **Found by** a study that gave the mesh's random runs a node with 40 peers. They had had six pairs at most, and the code changes at seven peers in trouble.
 
 **How it showed.** Losses came after more than 5 s, on an idle network.

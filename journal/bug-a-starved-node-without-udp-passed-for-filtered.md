@@ -1,5 +1,7 @@
 # A starved node without UDP passed for one behind a filter
 
+Status: fixed
+
 **Found by** the scenario `a_starved_node_whose_datagrams_are_blocked_loses_nobody_and_a_paused_one_is_lost`, once [smaller budgets](bug-tries-add-up-at-a-slow-machine.md) had changed its run.
 
 **How it showed.** Among 100 nodes, dozens gave up a living one whose UDP was blocked one way and whose main loop was starved. That happened in 5 of 30 seeds, and in 1 of 30 with the old budgets.

@@ -1,5 +1,7 @@
 # A late peer passed for a silent one
 
+Status: partly fixed
+
 **Found by** a study of overload in the simulator.
 
 **How it showed.** With no fault at all, a shared pipe stopped for good at a round trip of 3 s. Its holder dropped its standby and offered the copy to one node after another.
@@ -23,4 +25,8 @@ The study also tried patience from measured round trips. Alone that failed at 6 
 
 **Test.** `a_shared_pipe_keeps_its_standby_behind_a_round_trip_of_seconds`.
 
-**Cost.** Where a failover did finish behind a queue, it can take 2 to 4 s longer. One for a wrong MTU waits for the queue to go.
+**Cost.** Where a failover did finish behind a queue, it can take 2 to 4 s longer. One for a wrong MTU waited for the queue to go.
+
+**What [lasting faults](faults-that-last.md) then showed.** That last cost stopped streams for as long as the queue lasted. So a peer is no longer `Congested` once a round trip that began a whole deadline after its frames got stuck has come back, or
+probes have overtaken its knocks for as long. And a move's target refused it whenever the source was `Unreachable`, which behind a round trip of 2.8 s is every few seconds; it no longer does for one that is only congested.
+The first cured three of eight such seeds, and the second three of five. Tests: `a_standby_behind_a_wrong_mtu_is_replaced_though_every_node_is_behind_a_queue` and `a_process_moves_behind_a_queue_that_makes_its_node_unreachable_now_and_then`.

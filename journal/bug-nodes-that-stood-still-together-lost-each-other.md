@@ -1,5 +1,7 @@
 # Nodes that stood still together lost each other
 
+Status: partly fixed
+
 **Found by** runs on a full machine, where all its nodes waited for a core at once. Two scenarios showed it, and were expected to fail.
 
 **Cause.** A node that woke after `give-up` gave all its peers up unasked, since they must have given it up. But they may have stood still too.

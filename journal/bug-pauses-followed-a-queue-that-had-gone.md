@@ -1,5 +1,7 @@
 # The transport paced by a queue that had gone
 
+Status: fixed
+
 **Found by** a study of overload in the simulator.
 
 **How it showed.** Five seconds after 13 slow readers had recovered, 482 of their 2,600 writers' links still had frames waiting.

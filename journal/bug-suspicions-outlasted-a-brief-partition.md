@@ -1,5 +1,7 @@
 # Suspicions outlasted a brief partition by ten seconds
 
+Status: fixed
+
 **Found by** an independent test of the limits on 100 real nodes.
 
 **How it showed.** For about 10 s after a partition of 1.4 to 3 s had healed, sealed moves stood with their programs frozen, on idle cores. A move waits for a suspected peer, and only that peer's answer ends a suspicion.
@@ -18,6 +20,8 @@ A peer whose last probe was older than the deadline counted as hopeless, though 
 | **And refunds end the wait** | **0.5** | **1.2** | **4.5** | **4.6** | **4.9** |
 
 A free probe for each peer that returns was not built: all nodes would send theirs at once, to a machine that may only just have recovered. Refunds start with one and double.
+
+On 100 real nodes, in three runs of each release in turn, service was back 11.3 to 11.6 s after the healing before, with 60 to 90 hangs. Now it is back after 4.2 to 5.6 s, with none. The control without a partition passes in both.
 
 **Test.** `suspicions_end_soon_after_a_brief_partition`.
 

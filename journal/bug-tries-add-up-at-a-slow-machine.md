@@ -1,5 +1,7 @@
 # The tries of many nodes added up at a slow machine
 
+Status: partly fixed
+
 **Found by** a study of overload in the simulator, after a campaign had shown a slow machine being held down.
 
 **How it showed.** Twenty of 320 nodes share a machine, which takes a quarter of its calm load for 10 s. 4,006 watches of living nodes ended in a loss.
