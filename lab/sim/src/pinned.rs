@@ -18,6 +18,9 @@ pub const PINNED: &[(u64, &str)] = &[
     (21_000_000_165, "was refused with PeerUnreachable"),
     // A socket still reports a dead node as unreachable after ten minutes, while one half waits for a verdict.
     (35_000_000_034, "was told that a node is unreachable"),
+    // Behind a round trip of 2 s, a FIFO's standby hears no reader in time after the holder's crash. It gives
+    // the name up, and the readers are told of a lost writer.
+    (40_000_000_058, "got WriterLost for Read"),
 ];
 
 pub(crate) fn is_expected(seed: u64, failure: &Failure) -> bool {

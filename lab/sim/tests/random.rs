@@ -4,8 +4,9 @@ use std::sync::mpsc;
 
 use driftline_core::Mark;
 use driftline_sim::{
-    FIRST_BACKLOG, FIRST_LENDING, FIRST_LONG, FIRST_ON_CHANNELS, FIRST_ON_TCP, FIRST_PATIENT,
-    FIRST_RESERVING, FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, PINNED, Trace, run_seed, sweep,
+    FIRST_BACKLOG, FIRST_LASTING, FIRST_LENDING, FIRST_LONG, FIRST_ON_CHANNELS, FIRST_ON_TCP,
+    FIRST_PATIENT, FIRST_RESERVING, FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, PINNED, Trace,
+    run_seed, sweep,
 };
 
 const OF_BACKLOGS: [Mark; 2] = [Mark::ThirdCopyMade, Mark::Overdrawn];
@@ -29,6 +30,12 @@ fn seeds_with_third_copies_pass() {
 #[test]
 fn seeds_with_reservations_pass() {
     let summary = sweep(FIRST_RESERVING..FIRST_RESERVING + 500, |_| ());
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn faults_that_last_and_full_rations_hold_up_no_modest_user() {
+    let summary = sweep(FIRST_LASTING..FIRST_LASTING + 200, |_| ());
     assert!(summary.failures.is_empty(), "{summary}");
 }
 
@@ -121,7 +128,7 @@ fn assert_passes(seed: u64) {
 
 #[test]
 fn a_seed_run_twice_gives_the_same_trace() {
-    for seed in (0..20).chain(FIRST_ON_CHANNELS..FIRST_ON_CHANNELS + 10) {
+    for seed in (0..20).chain(FIRST_ON_CHANNELS..FIRST_ON_CHANNELS + 10).chain([FIRST_LASTING]) {
         assert!(trace(seed) == trace(seed), "seed {seed} does not replay");
     }
     assert!(trace(0) != trace(1));

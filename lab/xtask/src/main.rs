@@ -52,6 +52,7 @@ struct Sim {
     /// So are those from 9000000000 on, in which all exposed bytes have a third copy.
     /// Every eighth has links of TCP, and the rest channels of datagrams. Add 10000000000 to any
     /// seed for channels, 20000000000 for TCP, or 30000000000 for a `give-up` of 8 to 30 s.
+    /// Those from 40000000000 on have faults that last, and rations that are shrunk at random.
     #[arg(long, default_value_t = 0, value_name = "SEED")]
     from: u64,
     /// How many threads to use [default: one for each core]

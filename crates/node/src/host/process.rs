@@ -10,12 +10,12 @@ use bytes::Bytes;
 use driftline_core::{CallId, MoveId, NodeId, Overlap};
 use serde::{Deserialize, Serialize};
 
-use super::Class;
 use super::books::Entry;
 use crate::cgroup::Lease;
 use crate::control::{Asker, JobId, Pin};
 use crate::program::{Anchor, Launch, Program, Programs, Way, is_real};
 use crate::users::{Owner, REASON_CHARS_MAX, Who, visible};
+use driftline_core::admission::Class;
 
 const HISTORY_BYTES_MAX: usize = 1 << 20;
 

@@ -61,6 +61,10 @@ impl Payload for Note {
     fn bytes(&self) -> usize {
         self.bytes
     }
+
+    fn is_urgent(&self) -> bool {
+        false
+    }
 }
 
 impl Contract {

@@ -2,7 +2,7 @@
 
 mod borrowing;
 mod maintenance;
-mod nemesis;
+pub(crate) mod nemesis;
 mod profile;
 mod program;
 mod vigil;
@@ -21,9 +21,9 @@ pub use self::profile::{
 };
 use self::program::{Deed, Op, Program};
 use crate::failure::{Checked, Failure};
-use crate::finale;
 use crate::time::{Agenda, MS, Micros, SECOND, spread};
 use crate::world::{Fault, FaultId, Machine, Notice, Tally, Trace, World};
+use crate::{finale, lasting};
 
 /// How many actions show that a healed world serves again.
 const AFTERMATH: u32 = 25;
@@ -41,34 +41,43 @@ pub struct Outcome {
 
 /// Everything that happens follows from the seed.
 pub fn run_seed(seed: u64, trace: Trace) -> Outcome {
+    if seed >= lasting::FIRST_LASTING {
+        return lasting::run_seed(seed, trace);
+    }
     let mut rng = Rng::with_seed(seed % FIRST_ON_CHANNELS).fork();
     let profile = Profile::draw(seed, &mut rng);
     let mut world = World::new(profile.setup.clone(), trace);
     world.note(format_args!("{profile:?}"));
-    let mut run = Run {
-        rng,
-        profile: &profile,
-        world: &mut world,
-        agenda: Agenda::new(),
-        left: Left::default(),
-        operator: Operator::new(seed % FIRST_ON_CHANNELS, &profile),
-    };
-    let result = catch_unwind(AssertUnwindSafe(|| run.run())).unwrap_or_else(|panic| {
-        let text = panic
-            .downcast_ref::<String>()
-            .map(String::as_str)
-            .or(panic.downcast_ref::<&str>().copied());
-        Err(Failure { rule: "panic", evidence: text.unwrap_or_default().to_owned() })
-    });
-    if result.is_err() {
-        world.note_state();
-    }
-    Outcome {
-        weather: profile.weather,
-        steps: world.steps(),
-        marks: world.marks(),
-        tally: world.tally().clone(),
-        failure: result.err(),
+    Outcome::of(profile.weather, &mut world, |world| {
+        let operator = Operator::new(seed % FIRST_ON_CHANNELS, &profile);
+        let (agenda, left) = (Agenda::new(), Left::default());
+        Run { rng, profile: &profile, world, agenda, left, operator }.run()
+    })
+}
+
+impl Outcome {
+    pub(crate) fn of(
+        weather: Weather,
+        world: &mut World,
+        run: impl FnOnce(&mut World) -> Checked,
+    ) -> Self {
+        let result = catch_unwind(AssertUnwindSafe(|| run(world))).unwrap_or_else(|panic| {
+            let text = panic
+                .downcast_ref::<String>()
+                .map(String::as_str)
+                .or(panic.downcast_ref::<&str>().copied());
+            Err(Failure { rule: "panic", evidence: text.unwrap_or_default().to_owned() })
+        });
+        if result.is_err() {
+            world.note_state();
+        }
+        Self {
+            weather,
+            steps: world.steps(),
+            marks: world.marks(),
+            tally: world.tally().clone(),
+            failure: result.err(),
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use crate::world::{Fault, Impairment, Machine, Traffic, World};
 const BRIEF_MAX: Micros = 1500 * MS - 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Hazard {
+pub(crate) enum Hazard {
     Crash,
     PowerLoss,
     ZoneLoss,

@@ -286,5 +286,6 @@ fn draw_conditions(rng: &mut Rng, weather: Weather) -> Conditions {
         state_bytes: spread(rng, 0..=512) as usize,
         lease: rng.u64(5 * SECOND..=10 * SECOND),
         first_era: spread(rng, SECOND..=60 * SECOND),
+        ..Conditions::default()
     }
 }

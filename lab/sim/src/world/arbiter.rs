@@ -47,6 +47,8 @@ pub(super) struct Arbiter {
     pub outages: i32,
     pub cuts: Vec<i32>,
     pub muted: i32,
+    /// What a queue adds to each query and each answer.
+    pub delay: Micros,
 }
 
 impl Arbiter {
@@ -70,6 +72,7 @@ impl Arbiter {
             outages: 0,
             cuts: vec![0; zones.len()],
             muted: 0,
+            delay: 0,
             zones,
         }
     }
@@ -129,7 +132,7 @@ impl Arbiter {
     pub fn ask(&mut self, env: &mut Env, from: HostId, id: QueryId, query: Query) {
         let (query, limit) = (Box::new(query), env.now + PATIENCE);
         if self.serves(env.hosts[from].machine) {
-            let delay = env.latency() + env.latency();
+            let delay = self.delay + env.latency() + env.latency();
             return env.after(delay, Event::Query { from, id, awaited: Some(limit), query });
         }
         let delay = spread(&mut env.rng, MS..=2 * PATIENCE);
@@ -159,7 +162,7 @@ impl Arbiter {
         match (awaited, answer) {
             (None, _) => {}
             (Some(_), Some(answer)) if self.muted == 0 => {
-                let delay = env.latency();
+                let delay = self.delay + env.latency();
                 env.after(delay, Event::Input(from, Box::new(Input::Answer { query: id, answer })));
             }
             (Some(limit), _) => unavailable(env, from, id, limit),

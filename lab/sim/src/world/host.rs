@@ -8,6 +8,7 @@ use driftline_core::{
 use driftline_history::MoveStep as Step;
 use driftline_transcript as transcript;
 
+use super::admitting::Requests;
 use super::env::{Clock, Event, HostId, Life, Machine, Presence};
 use super::processes::Stage;
 use super::rules::{self, Cause};
@@ -22,6 +23,7 @@ pub(super) struct Host {
     pub core: Node,
     /// What came for the node while it was paused.
     pub backlog: Vec<Event>,
+    pub requests: Requests,
     pub counts: Counts,
     /// Its endpoints whose names are another's, and since when it could have known.
     pub usurped: Vec<(driftline_core::Id, Micros)>,
@@ -71,8 +73,8 @@ impl World {
             let config =
                 Config { id: self.env.hosts[host].id, limits: self.setup.limits, era, roster };
             let core = Node::new(Time(clock.read(self.env.now)), config);
-            let (backlog, counts, usurped) = Default::default();
-            self.hosts.push(Host { core, backlog, counts, usurped, clock, tick: None });
+            let (backlog, requests, counts, usurped) = Default::default();
+            self.hosts.push(Host { core, backlog, requests, counts, usurped, clock, tick: None });
             self.plan_tick(host);
         }
         self.arbiter.tell_all(&mut self.env);
@@ -293,6 +295,8 @@ impl World {
             let mut bytes = Vec::new();
             frame.encode(&mut bytes);
             ensure!(let Ok(decoded) = Frame::decode(&bytes), "encoding", "{frame:?} does not decode");
+            let is_urgent = Frame::begins_urgent(&bytes[..bytes.len().min(Frame::HEAD_BYTES)]);
+            ensure!(is_urgent == frame.is_urgent(), "encoding", "the head of {frame:?} misleads");
             frame = decoded;
         }
         self.network.send(&mut self.env, host, to, frame);

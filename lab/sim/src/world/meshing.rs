@@ -33,7 +33,16 @@ impl World {
         self.deliver(host)
     }
 
+    /// A turn of the host's main loop.
     pub(super) fn deliver(&mut self, host: HostId) -> Checked {
+        self.deliver_from_links(host)?;
+        self.admit(host).into_iter().try_for_each(|input| {
+            self.feed_core(host, input)?;
+            self.deliver_from_links(host)
+        })
+    }
+
+    fn deliver_from_links(&mut self, host: HostId) -> Checked {
         while let Some((peer, delivery)) = self.network.poll(&mut self.env, host) {
             let node = self.env.hosts[peer].id;
             let input = match delivery {
@@ -57,6 +66,10 @@ impl Payload for Frame {
 
     fn bytes(&self) -> usize {
         self.payload_bytes()
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.is_urgent()
     }
 }
 

@@ -3,6 +3,7 @@
 //! The world does nothing of its own accord. Whoever owns it makes calls, asks for moves, injects
 //! faults and steps it; it checks the rules at every step and records a history.
 
+mod admitting;
 mod arbiter;
 mod duty;
 pub(crate) mod env;
@@ -289,7 +290,7 @@ impl World {
         let host = caller.host;
         self.rules.called(&call.request);
         self.recording.call(&self.env, host, process, &call);
-        self.feed(host, Input::Call { process, call })?;
+        self.request(host, Input::Call { process, call })?;
         Ok(id)
     }
 
@@ -338,7 +339,7 @@ impl World {
         self.recording.move_asked(&self.env, source, process, tag, to);
         let overlaps = self.env.conditions.overlaps;
         let overlap = overlaps[tag as usize % overlaps.len()];
-        self.feed(
+        self.request(
             source,
             Input::Move { process, target: self.env.hosts[target].id, tag, overlap },
         )?;
@@ -378,6 +379,36 @@ impl World {
         let living = (0..self.machines()).filter(|&machine| self.is_alive(machine));
         let mut copies = living.flat_map(|machine| self.node(machine).copies());
         copies.any(|it| it.place == driftline_core::Place::Grant && inboxes.contains(&it.inbox))
+    }
+
+    /// Whether one of the machines has a copy of the inbox, or that waits for more copies than the `others` can keep.
+    pub(crate) fn needs_copy_on(
+        &self,
+        inbox: InboxId,
+        machines: &[Machine],
+        others: usize,
+    ) -> bool {
+        let living = (0..self.machines()).filter(|&it| !machines.is_empty() && self.is_alive(it));
+        let held = living.flat_map(|machine| self.node(machine).inboxes());
+        held.filter(|it| it.id == inbox).any(|it| {
+            it.blocked == Some(driftline_core::Blockage::NoSecondCopy)
+                && 1 + it.mirrors.len() >= others
+                || machines.iter().any(|&machine| it.mirrors.contains(&self.node(machine).id()))
+        })
+    }
+
+    /// See `Rules::lone_writes`. Copies on the `gone` machines do not count.
+    pub(crate) fn lone_writes(&self, gone: &[Machine]) -> Vec<(driftline_history::RecordId, bool)> {
+        self.rules.lone_writes(&self.env, |host| !gone.contains(&self.env.hosts[host].machine))
+    }
+
+    /// The history then excuses waits and refusals from now on, and no loss.
+    pub(crate) fn declare_overload(&mut self) {
+        self.recording.overload(self.env.now);
+    }
+
+    pub(crate) fn delay_arbiter(&mut self, delay: Micros) {
+        self.arbiter.delay = delay;
     }
 
     pub(crate) fn has_had_faults(&self) -> bool {

@@ -253,6 +253,17 @@ impl Rules {
         holders.all(|(_, picture)| term(picture) < latest)
     }
 
+    /// The saved and unread writes that only one of the living hosts that `count` has, and whether no other living one has.
+    pub fn lone_writes(&self, env: &Env, counts: impl Fn(HostId) -> bool) -> Vec<(RecordId, bool)> {
+        let counted: Hosts = (0..env.hosts.len()).filter(|&it| counts(it)).map(|it| 1 << it).sum();
+        let (living, hosts) = (living(env), living(env) & counted);
+        let is_lone = |it: &Write| {
+            it.saved && !it.read && it.queued != 0 && (it.held & hosts).count_ones() == 1
+        };
+        let lone = self.writes.iter().filter(|(_, write)| is_lone(write));
+        lone.map(|(&record, write)| (record, (write.held & living).count_ones() == 1)).collect()
+    }
+
     pub fn is_deposed(&self, inbox: &driftline_core::InboxView) -> bool {
         self.terms.get(&inbox.id).is_some_and(|&latest| latest > inbox.term)
     }

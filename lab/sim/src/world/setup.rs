@@ -34,8 +34,14 @@ pub struct Conditions {
     pub large_bytes: usize,
     /// How much longer a large frame takes.
     pub large_delay: RangeInclusive<Micros>,
+    /// A longer frame stops after so many bytes on a channel, until its receiver has room for it.
+    pub unasked_bytes: usize,
+    /// Each host's room for such frames.
+    pub room_bytes: usize,
     /// Sends every frame and sign through its encoding.
     pub encode: bool,
+    /// How long a main loop takes over each frame. With zero no node is ever behind, and all calls are admitted at once.
+    pub frame_cost: Micros,
     /// How late a tick may be.
     pub tick_lag: Micros,
     /// How long saving or restoring a process takes.
@@ -76,7 +82,10 @@ impl Default for Conditions {
             datagram_loss: 0.0,
             large_bytes: 64 << 10,
             large_delay: MS..=MS,
+            unasked_bytes: 144 << 10,
+            room_bytes: 64 << 20,
             encode: true,
+            frame_cost: 0,
             tick_lag: 0,
             checkpoint: MS..=MS,
             checkpoint_failures: 0.0,

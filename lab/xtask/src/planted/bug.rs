@@ -16,6 +16,8 @@ pub struct Bug {
     old: String,
     new: String,
     pub test: Option<String>,
+    #[serde(default)]
+    pub from: u64,
 }
 
 #[derive(Deserialize)]

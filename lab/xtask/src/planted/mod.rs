@@ -103,7 +103,7 @@ impl Planted {
             let scenario =
                 bug.test.as_deref().map_or(Ok(None), |test| plot.run_scenarios(&[test]))?;
             let sweeps = self.sweep_all || bug.test.is_none();
-            let sweep = sweeps.then(|| plot.sweep(self.seeds, self.jobs)).transpose()?;
+            let sweep = sweeps.then(|| plot.sweep(bug.from, self.seeds, self.jobs)).transpose()?;
             Ok(Finding { scenario, sweep })
         });
         match &finding {
@@ -123,7 +123,7 @@ impl Planted {
         let seeds = match &finding.sweep {
             None => String::new(),
             Some(Sweep::Passed) => format!("missed in {}", self.seeds),
-            Some(Sweep::Failed(seed, rule)) => format!("{} ({rule})", seed + 1),
+            Some(Sweep::Failed(seed, rule)) => format!("{} ({rule})", seed - bug.from + 1),
         };
         format!("| {} | {} | {scenario} | {seeds} |", bug.name, bug.rule.as_deref().unwrap_or(""))
     }

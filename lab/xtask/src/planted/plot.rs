@@ -59,13 +59,16 @@ impl Plot {
     }
 
     /// Runs seeds from 0 on, in batches that double, until one fails.
-    pub fn sweep(&self, seeds: u64, jobs: usize) -> Result<Sweep> {
+    pub fn sweep(&self, first: u64, seeds: u64, jobs: usize) -> Result<Sweep> {
         self.build(&["build", "--package", "xtask"])?;
         let mut from = 0;
         while from < seeds {
             let count = from.max(FIRST_BATCH).min(seeds - from);
-            let options =
-                format!("--from {from} --seeds {count} --jobs {jobs} --show {}", u16::MAX);
+            let options = format!(
+                "--from {} --seeds {count} --jobs {jobs} --show {}",
+                first + from,
+                u16::MAX
+            );
             let command = ["run", "--package", "xtask", "--", "sim"].into_iter();
             let output = self.cargo(&Vec::from_iter(command.chain(options.split(' '))))?;
             let text = String::from_utf8([output.stdout, output.stderr].concat())?;

@@ -86,8 +86,9 @@ impl<F: Payload> Connection<F> {
         }
     }
 
-    pub fn into_channel(self) -> Self {
-        Self { streams: Some(Box::new([Stream::new(), Stream::new()])), ..self }
+    pub fn into_channel(self, env: &Env) -> Self {
+        let streams = [(); 2].map(|()| Stream::new(env.conditions.unasked_bytes));
+        Self { streams: Some(Box::new(streams)), ..self }
     }
 
     pub fn is_channel(&self) -> bool {

@@ -7,6 +7,7 @@ use driftline_mesh::{Greeting, Mesh, Order, PeerEvent, Route};
 
 use super::connection::{Connection, Finding, Purpose, Side};
 use super::heart::{host_of, id};
+use super::inputs::Arrived;
 use super::wire::Item;
 use super::{Network, Payload, Step, Treatment};
 use crate::time::{MS, Micros, SECOND};
@@ -61,11 +62,8 @@ impl<F: Payload> Network<F> {
                 return event.map(|event| (host_of(env, peer), event));
             }
             Order::Report { peer, event } => return Some((host_of(env, peer), event)),
-            Order::Hold { peer } => _ = self.held.insert((host, host_of(env, peer)), Vec::new()),
-            Order::Admit { peer } => {
-                let held = self.held.remove(&(host, host_of(env, peer))).unwrap_or_default();
-                held.into_iter().rev().for_each(|frame| self.arrived.push_front(frame));
-            }
+            Order::Hold { peer } => self.inputs[host].hold(host_of(env, peer)),
+            Order::Admit { peer } => self.inputs[host].admit(host_of(env, peer)),
             Order::Spare { peer, absent } => {
                 let peer = host_of(env, peer);
                 self.tell_transport(env, host, peer, |it, now, peer| it.spare(now, peer, absent));
@@ -127,11 +125,13 @@ impl<F: Payload> Network<F> {
                 self.tampered.push(id);
                 return None;
             }
-            Item::Frame(frame) => self.arrived.push_back((id, 1 - side, frame)),
+            Item::Frame(frame) => {
+                self.inputs[to].push(Arrived { at: env.now, peer: from, connection: id, frame })
+            }
             Item::Carried(datagram) => {
                 self.tell(env, to, from, |mesh, now, from| mesh.on_carried(now, from, datagram));
             }
-            Item::Vanguard => {}
+            Item::Vanguard | Item::Go(_) => {}
             Item::Padding if side == 0 => connection.push(env, 1, Item::Padding),
             Item::Padding | Item::Greeting => self.shake_hands(env, id, 1 - side, &item),
         }

@@ -6,12 +6,14 @@ mod channels;
 mod connection;
 mod filters;
 mod heart;
+mod inputs;
 mod lifelines;
 mod links;
+mod room;
 mod stream;
 mod wire;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +26,7 @@ pub use self::filters::Frames;
 pub(crate) use self::filters::Treatment;
 pub use self::heart::Packets;
 use self::heart::{Heart, id, time};
+use self::inputs::{Arrived, Inputs};
 pub(crate) use self::lifelines::Lifelines;
 use self::lifelines::Segment;
 use self::wire::Item;
@@ -35,6 +38,7 @@ pub(crate) trait Payload {
     fn kind(&self) -> &'static str;
     fn lane(&self) -> u64;
     fn bytes(&self) -> usize;
+    fn is_urgent(&self) -> bool;
 }
 
 pub(crate) struct Network<F> {
@@ -47,14 +51,8 @@ pub(crate) struct Network<F> {
     filters: Vec<(Frames, Treatment)>,
     /// The connections from which a filter has dropped a frame.
     tampered: Vec<usize>,
-    /// The frames that have just arrived or been admitted, all at one host.
-    arrived: VecDeque<Arrived<F>>,
-    /// What each host holds of each peer, by `Order::Hold`.
-    held: BTreeMap<(HostId, HostId), Vec<Arrived<F>>>,
+    inputs: Vec<Inputs<F>>,
 }
-
-/// A frame, with its connection and the side that it is for.
-type Arrived<F> = (usize, usize, F);
 
 /// Something that the network has planned.
 pub(crate) enum Step {
@@ -78,6 +76,9 @@ pub(crate) enum Step {
     Letter(Box<Letter>),
     /// A main loop lets its transport send.
     Transmit(HostId),
+    /// A main loop that is behind takes its next turn.
+    Turn(HostId),
+    InspectRoom(HostId),
     Connect(usize),
     /// The next thing on one side's wire may have arrived.
     Arrive {
@@ -120,8 +121,7 @@ impl<F: Payload> Network<F> {
             connections: Vec::new(),
             filters: Vec::new(),
             tampered: Vec::new(),
-            arrived: VecDeque::new(),
-            held: BTreeMap::new(),
+            inputs: Vec::new(),
         }
     }
 
@@ -129,6 +129,7 @@ impl<F: Payload> Network<F> {
     pub fn boot(&mut self, env: &mut Env, roster: Arc<Roster>) {
         self.hearts.push(Heart::new(env, self.hearts.len(), roster, self.give_up));
         self.ports.push(Port::new(env));
+        self.inputs.push(Inputs::default());
     }
 
     /// Starts the mesh of a host afresh, which is sound only if no other has had a session with it.
@@ -182,7 +183,7 @@ impl<F: Payload> Network<F> {
 
     pub fn release(&mut self, env: &mut Env, host: HostId, peer: HostId) {
         self.drop_link(env, host, peer);
-        self.held.remove(&(host, peer));
+        self.inputs[host].forget(peer);
         self.tell(env, host, peer, Mesh::release);
     }
 
@@ -217,6 +218,8 @@ impl<F: Payload> Network<F> {
             Step::Ring(_) => {}
             Step::Letter(letter) => return self.on_letter(env, *letter),
             Step::Transmit(host) => self.transmit(env, host),
+            Step::Turn(host) => return self.inputs[host].on_turn(env, host),
+            Step::InspectRoom(host) => return self.inspect_room(env, host),
             Step::Connect(connection) => self.connect(env, connection),
             Step::Arrive { connection, side } => return self.arrive(env, connection, side),
             Step::Inspect { connection, side } => {
@@ -236,20 +239,21 @@ impl<F: Payload> Network<F> {
                 return Some((peer, Delivery::Event(event)));
             }
         }
-        if self.arrived.is_empty() {
-            self.transmit(env, host);
-        }
-        while let Some((connection, side, frame)) = self.arrived.pop_front() {
-            let Connection { hosts, sides, .. } = self.connections[connection];
-            let peer = hosts[1 - side];
-            if let Some(held) = self.held.get_mut(&(host, peer)) {
-                held.push((connection, side, frame));
-            } else if sides[side] == Side::Open {
+        while let Some(Arrived { peer, connection, frame, .. }) = self.inputs[host].take(env, host)
+        {
+            let connection = &self.connections[connection];
+            if connection.sides[connection.side_of(host)] == Side::Open {
                 self.use_link(env, host, peer);
                 return Some((peer, Delivery::Frame(frame)));
             }
         }
+        self.transmit(env, host);
         None
+    }
+
+    /// The host has other work for a further turn of its main loop.
+    pub fn plan_turn(&mut self, env: &mut Env, host: HostId) {
+        self.inputs[host].plan_turn(env, host);
     }
 
     /// The host's main loop runs again, and after a pause so does its heartbeat thread.
@@ -365,8 +369,13 @@ impl<F: Payload> Network<F> {
     }
 
     fn close(&mut self, env: &mut Env, connection: usize, side: usize) {
+        let Connection { hosts, sides, .. } = self.connections[connection];
         self.leave_channel(env, connection, side);
         self.connections[connection].close(env, side);
+        if sides[side] == Side::Open {
+            self.ports[hosts[side]].room.on_closed(id(env, hosts[1 - side]));
+            self.give_room(env, hosts[side]);
+        }
     }
 
     fn push(&mut self, env: &mut Env, connection: usize, from: HostId, item: Item<F>) {

@@ -21,6 +21,8 @@ pub(super) enum Item<F> {
     /// The padding that goes ahead of the frames of a new link.
     Vanguard,
     Carried(Datagram),
+    /// There is room for the huge frame of this lane. Only channels have these.
+    Go(u64),
     Frame(F),
     Close,
 }
@@ -61,7 +63,7 @@ impl<F: Payload> Item<F> {
             Self::Padding | Self::Vanguard => PACKET_BYTES,
             Self::Carried(datagram) if datagram.is_padded() => PACKET_BYTES,
             Self::Frame(frame) => frame.bytes(),
-            Self::Greeting | Self::Carried(_) | Self::Close => 0,
+            Self::Greeting | Self::Carried(_) | Self::Go(_) | Self::Close => 0,
         }
     }
 
@@ -69,7 +71,7 @@ impl<F: Payload> Item<F> {
         match self {
             Self::Frame(frame) => Some(frame.lane()),
             Self::Carried(_) => Some(CARRIED),
-            Self::Padding | Self::Vanguard | Self::Greeting | Self::Close => None,
+            Self::Padding | Self::Vanguard | Self::Greeting | Self::Go(_) | Self::Close => None,
         }
     }
 }

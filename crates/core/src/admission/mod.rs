@@ -6,14 +6,19 @@
 //! Each lets some through whenever the next has served all that it had, so that nothing starves. By
 //! the clock alone, a node could take on work faster than it finishes it, and without end.
 //!
-//! Programs and doors' connections have the first two queues apart. Pairs here are by `host::Class`.
+//! Programs and doors' connections have the first two queues apart. Pairs here are by [`Class`].
+//!
+//! This is no part of the protocol. It is here so that the daemon and the simulator share it.
 
-use std::time::{Duration, Instant};
+mod deferred;
 
-use crate::host::Release;
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+pub use self::deferred::{Class, Deferred, Release};
 
 /// A queue whose oldest has waited this long is behind.
-pub(super) const BEHIND: Duration = Duration::from_millis(20);
+pub const BEHIND: Duration = Duration::from_millis(20);
 /// A node whose links are behind begins moves no oftener than this.
 const MOVES_GAP_MIN: Duration = Duration::from_millis(500);
 /// Handshakes go a step a turn, and put the node behind only once they have waited this long.
@@ -26,26 +31,31 @@ const SOCKETS_PER_ROUND: usize = 32;
 const TICK_REST: u32 = 2;
 const TICK_REST_MAX: Duration = Duration::from_millis(500);
 
-pub(super) struct Admission {
-    strained_at: Option<Instant>,
-    moves_at: Instant,
-    input_at: [Instant; 2],
-    writes_at: Instant,
-    rested_at: Instant,
+/// A reading of the driver's clock.
+pub trait Moment: Copy + Ord + Add<Duration, Output = Self> + Sub<Output = Duration> {}
+
+impl<T: Copy + Ord + Add<Duration, Output = T> + Sub<Output = Duration>> Moment for T {}
+
+pub struct Admission<T> {
+    strained_at: Option<T>,
+    moves_at: T,
+    input_at: [T; 2],
+    writes_at: T,
+    rested_at: T,
 }
 
 /// Since when the oldest of each kind has waited.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Waiting {
-    pub links: Option<Instant>,
-    pub greetings: Option<Instant>,
-    pub writes: [Option<Instant>; 2],
+#[derive(Clone, Copy)]
+pub struct Waiting<T> {
+    pub links: Option<T>,
+    pub greetings: Option<T>,
+    pub writes: [Option<T>; 2],
     pub has_unread_links: bool,
 }
 
 /// What may be taken on in this turn.
 #[derive(Clone, Copy)]
-pub(super) struct Allowance {
+pub struct Allowance {
     /// By how much the links are behind, if they are.
     pub lag: Option<Duration>,
     pub moves: bool,
@@ -54,8 +64,8 @@ pub(super) struct Allowance {
     pub writes: Release,
 }
 
-impl Admission {
-    pub fn new(now: Instant) -> Self {
+impl<T: Moment> Admission<T> {
+    pub fn new(now: T) -> Self {
         Self {
             strained_at: None,
             moves_at: now,
@@ -65,26 +75,26 @@ impl Admission {
         }
     }
 
-    pub fn note_strain(&mut self, now: Instant) {
+    pub fn note_strain(&mut self, now: T) {
         self.strained_at = Some(now);
     }
 
-    pub fn note_tick(&mut self, began: Instant, ended: Instant) {
+    pub fn note_tick(&mut self, began: T, ended: T) {
         self.rested_at = ended + TICK_REST_MAX.min(TICK_REST * (ended - began));
     }
 
     /// A tick looks at every shared stream, so with thousands the next is due as soon as one ends. A turn
     /// carries only a little of each link. With a tick in every turn, the answers that would end a
     /// failover would wait behind ever more of the ticks' own questions.
-    pub fn may_tick(&self, now: Instant, has_link_work: bool) -> bool {
+    pub fn may_tick(&self, now: T, has_link_work: bool) -> bool {
         !has_link_work || now >= self.rested_at
     }
 
-    pub fn has_been_calm_for(&self, now: Instant, span: Duration) -> bool {
+    pub fn has_been_calm_for(&self, now: T, span: Duration) -> bool {
         self.strained_at.is_none_or(|at| now - at > span)
     }
 
-    pub fn allow(&mut self, now: Instant, waiting: Waiting) -> Allowance {
+    pub fn allow(&mut self, now: T, waiting: Waiting<T>) -> Allowance {
         let Waiting { links, greetings, writes, has_unread_links } = waiting;
         let late_greetings = greetings.filter(|&since| now - since > GREETINGS_BEHIND);
         let oldest = links.into_iter().chain(late_greetings).min();
@@ -92,7 +102,7 @@ impl Admission {
         if lag.is_some() {
             self.note_strain(now);
         }
-        let has_served = |queue: Option<Instant>, time| queue.is_none_or(|since| since > time);
+        let has_served = |queue: Option<T>, time| queue.is_none_or(|since| since > time);
         let moves = lag.is_none()
             || has_served(links, self.moves_at) && now - self.moves_at > MOVES_GAP_MIN;
         let sockets = [0, 1].map(|class| {
@@ -133,8 +143,7 @@ mod tests {
 
     #[test]
     fn new_work_waits_until_the_old_has_been_served_however_long_that_takes() {
-        let start = Instant::now();
-        let at = |seconds| start + Duration::from_secs(seconds);
+        let at = Duration::from_secs;
         let mut admission = Admission::new(at(1));
         let mut allowed = |now, links, writes| {
             let (links, writes) = (Some(at(links)), [Some(at(writes)), None]);
@@ -150,9 +159,8 @@ mod tests {
 
     #[test]
     fn long_ticks_leave_busy_links_most_of_the_time_and_are_put_off_for_nothing_else() {
-        let start = Instant::now();
-        let at = |millis| start + Duration::from_millis(millis);
-        let mut admission = Admission::new(start);
+        let at = Duration::from_millis;
+        let mut admission = Admission::new(at(0));
         admission.note_tick(at(0), at(100));
         assert!(admission.may_tick(at(100), false));
         assert_eq!([299, 300].map(|now| admission.may_tick(at(now), true)), [false, true]);

@@ -8,16 +8,24 @@
 //! the core still sees each process's inputs in order.
 
 use std::collections::VecDeque;
-use std::time::Instant;
 
-use driftline_core::{Call, Input, ProcessId, Request};
 use rustc_hash::FxHashMap;
 
-use super::Class;
+use crate::call::{Call, Request};
+use crate::driver::Input;
+use crate::id::ProcessId;
+
+/// A busy node serves these two by turns. A door has thousands of connections, and in one queue each
+/// step of any other program would wait for all of them.
+#[derive(Clone, Copy)]
+pub enum Class {
+    Program,
+    Connection,
+}
 
 /// How many writes of each class are to be let in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Release {
+pub enum Release {
     None,
     /// On a turn that leaves no link waiting.
     Few,
@@ -33,27 +41,33 @@ const FEW: usize = 4;
 const SHARES: usize = 4;
 const SHARE_MIN: usize = 32;
 
-#[derive(Default)]
-pub(crate) struct Deferred {
+pub struct Deferred<T> {
     is_strained: bool,
     writes: FxHashMap<ProcessId, Call>,
     /// It may name processes whose writes have been taken along since.
-    order: [VecDeque<(ProcessId, Instant)>; 2],
+    order: [VecDeque<(ProcessId, T)>; 2],
 }
 
-impl Deferred {
+impl<T> Default for Deferred<T> {
+    fn default() -> Self {
+        Self { is_strained: false, writes: FxHashMap::default(), order: Default::default() }
+    }
+}
+
+impl<T: Copy> Deferred<T> {
     pub fn is_empty(&self) -> bool {
         self.order.iter().all(VecDeque::is_empty)
     }
 
     /// By `Class`.
-    pub fn waiting_since(&self) -> [Option<Instant>; 2] {
+    pub fn waiting_since(&self) -> [Option<T>; 2] {
         self.order.each_ref().map(|order| order.front().map(|&(_, since)| since))
     }
 
     /// Appends the call to `inputs`, unless it is a write that is to wait.
     pub fn push(
         &mut self,
+        now: impl FnOnce() -> T,
         process: ProcessId,
         class: Class,
         call: Call,
@@ -64,7 +78,7 @@ impl Deferred {
         let may_wait = matches!(call.request, Request::Write { .. }) && call.timeout.is_none();
         if self.is_strained && may_wait && !follows {
             self.writes.insert(process, call);
-            self.order[class as usize].push_back((process, Instant::now()));
+            self.order[class as usize].push_back((process, now()));
         } else {
             inputs.push_back(Input::Call { process, call });
         }
@@ -101,9 +115,9 @@ impl Deferred {
 
 #[cfg(test)]
 mod tests {
-    use driftline_core::{CallId, Descriptor, Id, NodeId};
-
     use super::*;
+    use crate::call::{CallId, Descriptor};
+    use crate::id::{Id, NodeId};
 
     fn write() -> Request {
         let (data, pass) = Default::default();
@@ -116,7 +130,13 @@ mod tests {
         deferred.allow(Release::None, &mut inputs);
         for (number, (serial, class, request)) in (0..).zip(calls) {
             let call = Call { id: CallId(number), request, timeout: None };
-            deferred.push(ProcessId(Id { birth: NodeId(1), serial }), class, call, &mut inputs);
+            deferred.push(
+                || (),
+                ProcessId(Id { birth: NodeId(1), serial }),
+                class,
+                call,
+                &mut inputs,
+            );
         }
         deferred.allow(Release::Few, &mut inputs);
         let number =
@@ -147,7 +167,7 @@ mod tests {
             for serial in writers.clone() {
                 let call = Call { id: CallId(serial), request: write(), timeout: None };
                 let process = ProcessId(Id { birth: NodeId(1), serial });
-                deferred.push(process, Class::Program, call, &mut inputs);
+                deferred.push(|| (), process, Class::Program, call, &mut inputs);
             }
             deferred.allow(Release::Share, &mut inputs);
             let count = inputs.drain(..).count() as u64;
