@@ -29,7 +29,7 @@ fn a_woken_stage_never_writes_beside_its_rerun() {
         rig.write("recipe", RECIPE);
         let daemons = daemons(&rig);
         let daemon = |name: &str| daemons.iter().find(|it| it.0 == name).unwrap().1;
-        let mut command = rig.command("exec --retries 1 --nodes n1,n2 -- sh recipe result");
+        let mut command = rig.command("exec --retries 1 -- sh recipe result");
         let job = Job::start(command.env("DRIFTLINE_SOCKET", "cluster/sockets/n0.clients"));
         eventually("the recipe runs", || rig.path().join("result").exists());
         let lost = daemon(rig.stage("sh recipe")["node"].as_str().unwrap());
