@@ -112,6 +112,7 @@ fn main() -> std::io::Result<()> {
         security::stalls::TESTS,
         security::stolen::TESTS,
         security::users::TESTS,
+        security::waiting::TESTS,
     ];
     let trial = |(name, kind, test): (&'static str, &str, fn())| {
         Trial::test(name.trim_start_matches("clients::"), move || {

@@ -7,6 +7,7 @@ use std::time::Instant;
 use driftline_core::{Call, CallError, CallId, MoveOutcome, ProcessId, Reply, Request};
 
 use super::Host;
+use super::process::Body;
 use crate::control::{HostUsage, ProcessInfo};
 use crate::demand::{Candidate, NodeLoad, Sampler};
 use crate::load::{Gauge, Meter, Used, Window, daemon_cpu_us};
@@ -117,6 +118,12 @@ impl Entry {
 }
 
 impl Host {
+    pub fn on_taken(&mut self, id: ProcessId, write: CallId) {
+        if let Some(Body::Alive(program)) = self.processes.get_mut(&id).map(|it| &mut it.body) {
+            program.taken(write);
+        }
+    }
+
     pub fn keep_books(&mut self, now: Instant) {
         if self.books.window.roll(now) {
             self.books.meter.note_cpu(daemon_cpu_us());

@@ -19,6 +19,7 @@ pub mod siege;
 pub mod stalls;
 pub mod stolen;
 pub mod users;
+pub mod waiting;
 
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;

@@ -304,8 +304,13 @@ fn programs_that_have_left() {
     let script = format!("printf '{words}' >&0; while echo; do sleep 1; done");
     let bob = BOB.node(&rig, 0);
     for _ in 0..100 {
-        let child =
-            bob.spawn(command.args(["-c", &script]).current_dir("/"), vec![], None).unwrap();
+        let child = match bob.spawn(command.args(["-c", &script]).current_dir("/"), vec![], None) {
+            Ok(child) => child,
+            Err(error) => {
+                assert_says(error, "have yet to end");
+                continue;
+            }
+        };
         eventually("it leaves", || {
             rig.look_for(|it| it.id == in_core(child)).is_none().then_some(())
         });

@@ -18,7 +18,7 @@ use driftline_local::{Cause, Command, Frame, Kind, Malformed, VERSION};
 use serde::{Deserialize, Serialize};
 
 use self::moves::{NOT_MOVABLE, State};
-use super::account::{Calls, Charge};
+use super::account::{Birth, Calls, Charge};
 use super::child::Child;
 use super::intake::Ousted;
 use super::reply::{self, Failure, Form};
@@ -49,6 +49,10 @@ pub(super) struct Guest {
     greeted: bool,
     freezes: u64,
     exit: Option<CallId>,
+    /// Its place, while it is being placed here.
+    birth: Option<Rc<Birth>>,
+    /// See `pace`.
+    rests_until: Option<Instant>,
 }
 
 /// What travels, besides the client's own state.
@@ -137,6 +141,8 @@ impl Guest {
             greeted: false,
             freezes: 0,
             exit: None,
+            birth: None,
+            rests_until: None,
         }
     }
 
@@ -150,12 +156,8 @@ impl Guest {
     fn welcome(&mut self, cx: &mut Context) -> std::io::Result<()> {
         if let Some(command) = &self.papers.command {
             let uid = cx.owner.uid;
-            self.commons
-                .accounts
-                .borrow()
-                .check_place(uid, self.papers.calls.payer())
-                .map_err(std::io::Error::other)?;
-            let permit = self.commons.accounts.borrow_mut().permit(self.papers.calls.payer())?;
+            let permit = self.commons.accounts.borrow_mut().permit(uid, self.papers.calls.payer());
+            let permit = permit.map_err(std::io::Error::other)?;
             let confinement = (cx.warrant(), cx.cgroup().clone());
             let (child, socket) = Child::start(command, confinement, &self.commons.socket, permit)?;
             let wire = Wire::new(self.commons.clone(), socket, uid, self.papers.calls.payer());
@@ -180,7 +182,11 @@ impl Guest {
             let Some(wire) = self.wire.as_mut().filter(|it| listening && !it.is_behind()) else {
                 return Ok(());
             };
-            if let Some(until) = self.commons.pace.borrow_mut().rest(self.papers.calls.payer()) {
+            self.rests_until.take_if(|until| *until <= Instant::now());
+            let (payer, places) = (self.papers.calls.payer(), cx.tenants.users.quota.processes);
+            if let Some(until) =
+                self.commons.pace.borrow_mut().rest(payer, places).max(self.rests_until)
+            {
                 cx.set_timer(RESUME, until);
                 return Ok(());
             }
@@ -210,7 +216,8 @@ impl Guest {
         let restoring = self.phase == Phase::Restoring;
         if self.papers.calls.payer() != Account::UNLIMITED {
             message::check_command_size(&frame).map_err(Trouble::Misbehaved)?;
-            self.papers.calls.pay_for(&frame, &mut self.commons.pace.borrow_mut());
+            self.rests_until =
+                self.papers.calls.pay_for(&frame, &mut self.commons.pace.borrow_mut());
         }
         match Message::parse(frame)? {
             Message::OtherVersion(theirs) => {
@@ -328,12 +335,19 @@ impl Guest {
     ) {
         let mut accounts = self.commons.accounts.borrow_mut();
         let request = Request::Spawn { give: give.clone() };
-        let place = cx.check_place();
-        let (charge, target) = match place.map_err(|why| Failure(Cause::OverQuota, why)).and(on) {
-            Ok(target) => {
-                (self.papers.calls.quote(&accounts, &request, child.arguments.len()), target)
+        // A child that cannot be started loses what it was given. It starts here if its target refuses it.
+        let keep_place = || accounts.keep_place(cx.owner.uid, self.papers.calls.payer());
+        let place =
+            cx.check_place().and_then(|()| (child.kind == CLIENT).then(keep_place).transpose());
+        let (charge, target) = match (place, on) {
+            (Ok(birth), Ok(target)) => {
+                let mut charge =
+                    self.papers.calls.quote(&accounts, &request, child.arguments.len());
+                charge.birth = birth.filter(|_| charge.refusal.is_none());
+                (charge, target)
             }
-            Err(failure) => (Charge::refused(failure), None),
+            (Err(why), _) => (Charge::refused(Failure(Cause::OverQuota, why)), None),
+            (_, Err(failure)) => (Charge::refused(failure), None),
         };
         let call = match charge.refusal {
             None => cx.spawn(give, child, target),
@@ -390,6 +404,7 @@ fn doomed(written: Option<Descriptor>) -> Request {
 impl Program for Guest {
     fn start(&mut self, cx: &mut Context) {
         self.enrol(cx);
+        self.birth = None;
         if let Err(error) = self.welcome(cx) {
             complain!(user = cx.owner.uid, "cannot start client {}: {error}", cx.process());
             cx.abort();
@@ -409,6 +424,10 @@ impl Program for Guest {
         if self.exit == Some(call) {
             self.child.iter_mut().for_each(Child::release);
         }
+    }
+
+    fn taken(&mut self, write: CallId) {
+        self.papers.calls.on_taken(&mut self.commons.accounts.borrow_mut(), Some(write));
     }
 
     fn ready(&mut self, cx: &mut Context) {
@@ -500,7 +519,10 @@ impl Program for Guest {
 
     fn prepare(&mut self, cx: &mut Context) -> Pace {
         if !self.is_arriving() {
-            return Pace::Now;
+            let payer = cx.tenants.users.account_of(cx.owner);
+            let place = self.commons.accounts.borrow_mut().keep_place(cx.owner.uid, payer);
+            cx.restored(place.map(|it| self.birth = Some(it)));
+            return Pace::Later;
         }
         self.begin_arriving(cx).unwrap_or_else(|why| self.finish_restoring(cx, Err(why)));
         Pace::Later

@@ -182,6 +182,8 @@ impl Guest {
     pub(super) fn go_on(&mut self, cx: &mut Context) {
         self.enter(Phase::Running);
         self.state = State::NONE;
+        // The core begins the calls that it had parked.
+        self.papers.calls.on_taken(&mut self.commons.accounts.borrow_mut(), None);
         cx.clear_timer(PATIENCE);
         if self.papers.command.is_some() || !self.greeted {
             self.send(cx, Kind::Run, &[], &[]);
