@@ -47,6 +47,7 @@ marks! {
     CycleCollected,
     InboxTicked,
     WaitStirred,
+    DepartureLookedOver,
     MirrorSeeded,
     MirrorReplaced,
     StandbySeeded,

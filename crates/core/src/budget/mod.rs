@@ -325,6 +325,11 @@ impl Budget {
         more == 0 || self.held(account).is_none_or(fits) && self.may_seat(account)
     }
 
+    /// Whether the account has used half of its quota of them.
+    pub fn is_short_of_references(&self, account: Account) -> bool {
+        self.held(account).is_some_and(|held| held.references > self.quota.references / 2)
+    }
+
     pub fn may_seat(&self, account: Account) -> bool {
         self.held(account).is_none_or(|held| held.seats < self.seats_max())
     }
