@@ -88,3 +88,5 @@ All reading ends are opened before the wait, so two lines may each write what th
 
 **What is left.** Jobs, the libraries' writers that do not wait, and a line whose wait a drain has ended still have the 5 s. So has a waiting line while its FIFO's holder is of an earlier release or has just died; its reader is then told of a lost writer.
 A reader that is started first still gets its end from a writer that finishes before the next has opened, as the kernel's does.
+
+**A regression of that wait.** It first held for `--write-fifo` too. An independent test then hung `prepare; seq >PATH` against a reader that waited for `prepare`, since a shell waits only in `open`. Only `--stdout-fifo` waits now, so a line that writes by a path keeps the 5 s. Test: `fifos::a_line_that_may_write_a_path_starts_without_a_reader`.

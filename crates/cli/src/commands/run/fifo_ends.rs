@@ -1,6 +1,6 @@
 //! The ends of named FIFOs that a pipeline's stages are given.
 //!
-//! As under a shell, a line that writes a FIFO starts only once that has a reader. So no reader comes too late for
+//! As under a shell, a line whose stdout is a FIFO starts only once that has a reader. So no reader comes too late for
 //! a line that writes nothing, and a line that is interrupted before then has never been a writer.
 
 use anyhow::{Context, Result};
@@ -29,14 +29,14 @@ impl FifoEnds {
     }
 
     /// A drain of this command's node ends the wait, since only a line that has started can leave that.
-    pub fn await_readers(&mut self, crew: &Crew) {
-        for (_, _, stream) in self.0.iter_mut().filter(|it| it.1 == Direction::Write) {
-            stream.set_write_timeout(Some(LOOK_EVERY));
-            // Even an empty write waits for a reader. Any other error is for the stage to meet.
-            while stream.send(&[]).is_err_and(|it| it.cause() == Cause::TimedOut) {
-                if crew.is_being_drained() {
-                    return;
-                }
+    pub fn await_reader(&mut self, name: &str, crew: &Crew) {
+        let own = self.0.iter_mut().find(|it| it.0 == name && it.1 == Direction::Write);
+        let stream = &mut own.expect("each was opened").2;
+        stream.set_write_timeout(Some(LOOK_EVERY));
+        // Even an empty write waits for a reader. Any other error is for the stage to meet.
+        while stream.send(&[]).is_err_and(|it| it.cause() == Cause::TimedOut) {
+            if crew.is_being_drained() {
+                return;
             }
         }
     }

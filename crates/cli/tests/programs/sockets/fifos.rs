@@ -57,3 +57,10 @@ fn one_fifo_too_many_is_refused_with_the_limit() {
     assert_eq!(start(&rig, &flags(10), "echo ran").finish().expect(0, &[]), "ran\n");
     assert_eq!(start(&rig, &flags(17), "echo ran").finish().expect(125, &["at most 16 FIFOs"]), "");
 }
+
+#[test]
+fn a_line_that_may_write_a_path_starts_without_a_reader() {
+    let rig = rig();
+    let line = start(&rig, "--write-fifo jobs", "echo began || echo failed >jobs");
+    assert_eq!(line.finish().expect(0, &[]), "began\n");
+}
