@@ -66,6 +66,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Why a flooded node held three times its budget](budget-overrun.md)
 - [One budget for all that a node sends](one-budget-for-a-node.md)
 - [The room for huge frames](room-for-huge-frames.md)
+- [Rations](rations.md)
 
 ## The network
 
@@ -124,6 +125,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [A program's own sockets](own-sockets.md)
 - [Stages and their machine's Unix servers](unix-servers.md)
 - [The caller describes, and the node never guesses](the-caller-describes.md)
+- [Hearing the lookups of Go's programs](hearing-the-lookups-of-go.md)
 
 ## Moving real programs
 
@@ -155,6 +157,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [A `fileno()` for Python, and moves for tokio](libraries-that-fit.md)
 - [Moving a program that is blocked in a call](movable-programs.md)
 - [Python reads a stream in one way at a time](python-reads-one-way-at-a-time.md)
+- [The standard streams of movable programs](standard-streams-of-movable-programs.md)
 
 ## Operation and users
 
@@ -178,6 +181,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Planted bugs: the proof that the tests can fail](planted-bugs.md)
 - [Fuzzing: lie inside real conversations](fuzzing.md)
 - [A review of what the simulator cannot see](review.md)
+- [Faults that last](faults-that-last.md)
 
 ## Benches, audits and tests
 

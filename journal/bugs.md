@@ -8,7 +8,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
 - [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
-- [A FIFO forgets a writer that ends before its reader opens](bug-a-fifo-forgets-an-early-writer.md)
 - [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
 - [A relay misjudges resets after a shutdown](bug-a-relay-misjudges-resets-after-a-shutdown.md)
 - [A witness that knows nothing passes for the silence of all](bug-an-empty-table-passes-for-silence.md)
@@ -18,6 +17,11 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [New names wait for a lease after the arbiter has forgotten](bug-new-names-wait-for-a-lease.md)
 - [Open bugs of services and doors](bug-services-have-open-bugs.md)
 - [The test of a program that holds its pipe's lock failed once](bug-the-test-of-a-pipes-lock-failed-once.md)
+- [A crowd of readers hears of a loss late](bug-a-crowd-of-readers-hears-of-a-loss-late.md)
+- [A loan is read out of order after a cut](bug-a-loan-is-read-out-of-order-after-a-cut.md)
+- [A lock in a private `$TMPDIR` excludes nobody](bug-a-lock-in-a-private-tmpdir-excludes-nobody.md)
+- [A long `$TMPDIR` leaves no room for a socket's name](bug-a-long-tmpdir-leaves-no-room-for-a-socket.md)
+- [Under a long `give-up`, a name lapses before its streams](bug-a-name-lapses-before-its-streams.md)
 
 ## Partly fixed
 
@@ -30,7 +34,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A door stayed down with its first nodes](bug-a-door-stayed-down-with-its-first-nodes.md)
 - [A drained `run` lost its pipeline for want of the arbiter](bug-a-drained-run-died-without-the-arbiter.md)
 - [A dropped `AsyncRead` goes on taking bytes](bug-a-dropped-async-read-goes-on-taking-bytes.md)
-- [A server's failed child ended its connection cleanly](bug-a-failed-child-ended-its-connection-cleanly.md)
 - [A failed dump killed the program on a processor without `XSAVE`](bug-a-failed-dump-killed-the-program-without-xsave.md)
 - [A `serve` that failed on a cut-off machine ended a running service](bug-a-failed-serve-ended-a-running-service.md)
 - [A reader of many streams was dropped, with its saved bytes](bug-a-fan-in-dropped-its-reader.md)
@@ -61,7 +64,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A process was lost to its target's crash beside a starved arbiter](bug-a-starved-arbiter-forgot-a-moves-question.md)
 - [A starved heartbeat thread lost living peers](bug-a-starved-heartbeat-thread-lost-living-peers.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
-- [A step that had exited ran again](bug-a-step-that-had-exited-ran-again.md)
 - [A tangle of pipes that nobody can read lasted for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)
 - [A throttle spent its time on stopping the program](bug-a-throttle-spent-its-time-on-stopping.md)
 - [Another copy of a program kept its files busy](bug-a-twin-kept-files-busy.md)
@@ -84,7 +86,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Flooded slow links lost healthy nodes, and refused moves](bug-flooded-links-lost-healthy-nodes.md)
 - [A path that passes only heartbeats went unnoticed while it was idle](bug-idle-path-goes-unnoticed.md)
 - [`kill 0` spared the other stages](bug-kill-0-spared-the-other-stages.md)
-- [After a move, `localhost` was another machine's server](bug-localhost-became-another-machines-server.md)
 - [Errors beside a wrong MTU are needless or late](bug-needless-errors-beside-a-wrong-mtu.md)
 - [Under `.ONESHELL`, a later line that begins with `@` or `-` does not run](bug-oneshell-skipped-lines.md)
 - [Ordinary lines failed for their temporary files](bug-ordinary-lines-failed-for-their-temporary-files.md)
@@ -108,6 +109,16 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Writes waited in silence for memory that nobody would free](bug-writes-waited-in-silence-for-memory.md)
 - [`attach` and `serve` fared badly when their node had left](bug-commands-that-lost-their-node.md)
 - [Nodes that stood still together lost each other](bug-nodes-that-stood-still-together-lost-each-other.md)
+- [A FIFO forgets a writer that ends before its reader opens](bug-a-fifo-forgets-an-early-writer.md)
+- [A move cut a library program's stdout short](bug-a-move-cut-a-library-programs-stdout-short.md)
+- [A node with many peers heard of its losses late](bug-a-node-with-many-peers-heard-of-losses-late.md)
+- [A stage called a pid dead that it had once given out](bug-a-stage-called-a-pid-dead-that-it-once-had.md)
+- [A stall destroyed what an idle sharer had borrowed](bug-a-stall-destroyed-a-loan.md)
+- [A late peer passed for a silent one](bug-late-passed-for-silent.md)
+- [Three seeds that the fixes of the rations turned up](bug-three-seeds-that-the-fixes-of-the-rations-turned-up.md)
+- [The tries of many nodes added up at a slow machine](bug-tries-add-up-at-a-slow-machine.md)
+- [A server's failed child ended its connection cleanly](bug-a-failed-child-ended-its-connection-cleanly.md)
+- [After a move, `localhost` was another machine's server](bug-localhost-became-another-machines-server.md)
 
 ## Fixed
 
@@ -542,7 +553,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A move gave a bound UDP socket another address](bug-a-move-changed-a-udp-sockets-address.md)
 - [A move froze the dropped pages of a mapped file](bug-a-move-froze-dropped-pages.md)
 - [A move took received bytes back from a TCP pair](bug-a-move-took-received-bytes-back.md)
-- [A node with many peers heard of its losses late](bug-a-node-with-many-peers-heard-of-losses-late.md)
 - [A lookup of a pid led out of a sandbox](bug-a-pid-lookup-led-out-of-a-sandbox.md)
 - [A refused dump cleared a program's tile registers](bug-a-refused-dump-cleared-tile-registers.md)
 - [A rerun built on the lost run's directory](bug-a-rerun-built-on-the-lost-runs-directory.md)
@@ -550,7 +560,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A retired worker was called lost](bug-a-retired-worker-was-called-lost.md)
 - [A worker that came back displaced its successor](bug-a-returning-worker-displaced-its-successor.md)
 - [A stage followed another machine's link](bug-a-stage-followed-another-machines-link.md)
-- [A stall destroyed what an idle sharer had borrowed](bug-a-stall-destroyed-a-loan.md)
 - [A starved node without UDP passed for one behind a filter](bug-a-starved-node-without-udp-passed-for-filtered.md)
 - [A node's stop dropped an only copy](bug-a-stop-dropped-an-only-copy.md)
 - [A swamped arbiter gave held names away](bug-a-swamped-arbiter-gave-names-away.md)
@@ -568,7 +577,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Four faults of the operator's tools](bug-four-faults-of-the-operators-tools.md)
 - [Invitations lapsed before slow writes came](bug-invitations-lapsed-before-slow-writes-came.md)
 - [Java dropped most of a gzip input](bug-java-dropped-most-of-a-gzip-input.md)
-- [A late peer passed for a silent one](bug-late-passed-for-silent.md)
 - [Many duplicates at once aborted a node](bug-many-duplicates-aborted-a-node.md)
 - [Passed sockets stopped all of a user's streams](bug-passed-sockets-stopped-all-of-a-users-streams.md)
 - [The transport paced by a queue that had gone](bug-pauses-followed-a-queue-that-had-gone.md)
@@ -578,10 +586,35 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [The arbiter asked too little of its disk](bug-the-arbiter-asked-too-little-of-its-disk.md)
 - [The guide to deployment began with root everywhere](bug-the-guide-began-with-root-everywhere.md)
 - [The ring made the thread sanitizer fail a sound program](bug-the-ring-failed-the-thread-sanitizer.md)
-- [Three seeds that the fixes of the rations turned up](bug-three-seeds-that-the-fixes-of-the-rations-turned-up.md)
 - [Tools failed for a file that nobody has](bug-tools-failed-for-a-file-that-nobody-has.md)
-- [The tries of many nodes added up at a slow machine](bug-tries-add-up-at-a-slow-machine.md)
 - [What a stage left was open to all users](bug-what-a-stage-left-was-open-to-all.md)
+- [A crash under TLS ended its stream cleanly](bug-a-crash-under-tls-ended-its-stream-cleanly.md)
+- [A crowd of writers stood a FIFO still](bug-a-crowd-of-writers-stood-a-fifo-still.md)
+- [A forking Python server gave clean, empty answers](bug-a-forking-python-server-gave-clean-empty-answers.md)
+- [A later failure reset an answer that had been closed](bug-a-later-failure-reset-a-closed-answer.md)
+- [A long message reset a carried connection](bug-a-long-message-reset-a-carried-connection.md)
+- [A missing interpreter passed for a loss](bug-a-missing-interpreter-passed-for-a-loss.md)
+- [A move ended a library program's stdin](bug-a-move-ended-a-library-programs-stdin.md)
+- [A move of a reader of many FIFOs froze its node](bug-a-move-of-many-fifos-froze-its-node.md)
+- [A move took a living server's Unix path](bug-a-move-took-a-living-servers-path.md)
+- [A new copy waited for a slow reader's link](bug-a-new-copy-waited-for-a-slow-readers-link.md)
+- [A child that somebody else had reaped passed for a success](bug-a-reaped-child-passed-for-a-success.md)
+- [A retired server ended half an answer cleanly](bug-a-retired-server-ended-half-an-answer-cleanly.md)
+- [A shutdown woke no blocked writer](bug-a-shutdown-woke-no-blocked-writer.md)
+- [A slow reader lost the tail of a closed connection](bug-a-slow-reader-lost-the-tail-of-a-connection.md)
+- [A spawn succeeded and started nothing](bug-a-spawn-succeeded-and-started-nothing.md)
+- [A step that had exited ran again](bug-a-step-that-had-exited-ran-again.md)
+- [A table that TCP had kept put a loss off](bug-a-table-that-tcp-kept-put-a-loss-off.md)
+- [An aborted transport ended cleanly](bug-an-aborted-transport-ended-cleanly.md)
+- [Blocked writes kept out the write that would have freed them](bug-blocked-writes-kept-out-the-write-that-would-free-them.md)
+- [Clients were dropped for their user's other calls](bug-clients-were-dropped-for-their-users-other-calls.md)
+- [Closed writers used up the quota of streams](bug-closed-writers-used-up-the-quota-of-streams.md)
+- [Ctrl-C at the exit ended a thread's stream cleanly](bug-ctrl-c-at-the-exit-ended-a-threads-stream-cleanly.md)
+- [Launchers starved their user's other programs](bug-launchers-starved-their-users-other-programs.md)
+- [`sendfile` to one slow client stopped the event loop](bug-sendfile-stopped-the-event-loop.md)
+- [The quota of temporary files did not hold](bug-the-quota-of-tmp-did-not-hold.md)
+- [The warden acted on a call that had ended](bug-the-warden-acted-on-a-call-that-had-ended.md)
+- [Waiting connects kept their own server from accepting](bug-waiting-connects-kept-their-server-from-accepting.md)
 
 ## No defect
 

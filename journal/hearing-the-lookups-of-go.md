@@ -42,3 +42,5 @@ Static C and Rust, Go that is built position-independent or for Arm, a lookup re
 | --- | --- |
 | Hear all programs at a fixed address, and trace one from the time that it installs a handler without `SA_RESTART` | At each signal the warden would make an interrupted lookup restart. Such a program could no longer be debugged, and a move's own tracing would have to share it. |
 | FUSE at `/proc` | It alone reaches every program, and no handler interrupts it. A first lookup could mount the real directory and answer `ESTALE`, so that no link shows. But `statfs` would differ for all, and the warden, CRIU and twins use that same `/proc`. |
+
+**What an independent test found.** A static program of musl at a fixed address passes for Go's. Under a timer of 1 ms without `SA_RESTART`, about 40 of 8,000 of its `openat` and `faccessat` failed with `EINTR`, where 0.2.0 had none. The fix was kept, since the bug that it cures loses data in silence.
