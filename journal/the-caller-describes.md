@@ -77,6 +77,8 @@ Against the new design it found two faults.
 - To deny `statfs` stopped every move by CRIU, which asks it of each process's root. CRIU was first told from a program by its process group, and then by its low pid, but a dump has neither. It is known by its file.
 - Without a description the mask first had no `/var/run`. By reading, the C library's call to `nscd` would then have failed every lookup of a user.
 - At first only `PATH` was described. An independent test then got 125 for each `grep -q` that found nothing, since `LD_LIBRARY_PATH` had a directory that no machine has. Now every absolute path in the environment is, and so are the directories in `/`.
+- That still left a program whose `RUNPATH` names a directory that has gone. The loader passes over either error, so its lookups get `ENOENT`, and count only if the caller has the file. A `wait` on another machine only lists those.
+- With more seeds the oracle seemed to hang the product. It was `realpath` under plain bash, which never ends in one of the trees. Each line now has a bound.
 - A stdin in a mount that no node has was first refused, though the caller can serve it.
 
 ## Costs

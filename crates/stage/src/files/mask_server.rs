@@ -19,6 +19,7 @@ use rustix::io::Errno;
 use crate::files::sought::Sought;
 use crate::fuse_wire::{self, *};
 use crate::moving::criu::Criu;
+use crate::moving::mapping::Mapping;
 use crate::moving::parking::has_only;
 use crate::protocol::activity::Miss;
 use crate::protocol::description::{ATTRIBUTE, Link};
@@ -151,7 +152,13 @@ impl Server<'_> {
         if !is_users && is_wardens(thread.0) {
             return Errno::ACCESS;
         }
-        self.deny(thread.0, sought.needed((is_present == Some(true)).then_some(&path)))
+        let needed = sought.needed((is_present == Some(true)).then_some(&path));
+        // It goes on to the next directory after either error, so a denial would protect nothing.
+        if is_users && is_in_loader(thread) == Some(true) {
+            self.log(thread.0, Miss::Absent, needed);
+            return Errno::NOENT;
+        }
+        self.deny(thread.0, needed)
     }
 
     fn deny(&mut self, thread: i32, path: PathBuf) -> Errno {
@@ -201,6 +208,18 @@ fn is_wardens(thread: i32) -> bool {
         it.ends_with("criu") || Criu::find().and_then(fs::canonicalize).is_ok_and(|ours| ours == it)
     };
     thread == WARDEN || fs::read_link(format!("/proc/{thread}/exe")).is_ok_and(is_criu)
+}
+
+/// Whether the dynamic loader has made the call in which the thread sleeps.
+fn is_in_loader(thread: Thread) -> Option<bool> {
+    let shown = thread.text("syscall");
+    let counter = u64::from_str_radix(shown.trim_end().rsplit_once(" 0x")?.1, 16).ok()?;
+    let maps = fs::read(format!("/proc/{}/maps", thread.0)).ok()?;
+    let file_at = |address| Mapping::all_in(&maps).find(|it| it.range.contains(&address));
+    let loader = file_at(thread.auxiliary(libc::AT_BASE)?)?;
+    // The loader of musl is its C library too, and so makes all calls.
+    let is_only_loader = loader.path.file_name()?.as_bytes().starts_with(b"ld-linux");
+    Some(is_only_loader && file_at(counter)?.identity() == loader.identity())
 }
 
 impl Entry {

@@ -122,6 +122,15 @@ fn a_line_that_fails_after_it_was_denied_an_absent_file_says_so() {
     machines.hidden("true", "/srv/local/none", "cat $P; true", 0, "");
 }
 
+#[test]
+fn the_loaders_search_fails_a_line_only_for_a_library_that_its_caller_has() {
+    let machines = with_stages_on("c");
+    let build = "echo 'int main() { return 3; }' | cc -xc - -o tool -Wl,-rpath,/srv/local/old/lib";
+    machines.hidden(build, "./tool", "$P", 3, "");
+    let library = "mkdir -p /srv/local/old/lib; touch /srv/local/old/lib/libc.so.6";
+    machines.hidden(library, "./tool", "$P", 125, "could not use /srv/local/old/lib");
+}
+
 /// Expected to fail: most programs pass over either error, and nothing shows that this one has not.
 #[test]
 #[should_panic(expected = "Permission denied")]
