@@ -1,6 +1,6 @@
 # A late peer passed for a silent one
 
-Status: partly fixed
+Status: open. The fix below was made in 30a01c21 and 8e48ba12, and then taken out; the last section says why.
 
 **Found by** a study of overload in the simulator.
 
@@ -30,3 +30,25 @@ The study also tried patience from measured round trips. Alone that failed at 6 
 **What [lasting faults](faults-that-last.md) then showed.** That last cost stopped streams for as long as the queue lasted. So a peer is no longer `Congested` once a round trip that began a whole deadline after its frames got stuck has come back, or
 probes have overtaken its knocks for as long. And a move's target refused it whenever the source was `Unreachable`, which behind a round trip of 2.8 s is every few seconds; it no longer does for one that is only congested.
 The first cured three of eight such seeds, and the second three of five. Tests: `a_standby_behind_a_wrong_mtu_is_replaced_though_every_node_is_behind_a_queue` and `a_process_moves_behind_a_queue_that_makes_its_node_unreachable_now_and_then`.
+
+## Why the fix was taken out
+
+It brought the collapse back on real nodes. `overload/collapse` has 160 nodes whose zones share a full link, and loses one zone and then another. Three runs of the last release gave up no living node.
+Three with all the changes for overload gave up 47,812, 20,560 and 10. So each change got a switch, and five builds ran side by side, on four cores each.
+
+| switched off | living nodes given up, in each run |
+| --- | --- |
+| Nothing | 27,684; 36,295; 11,814; 9,894; 57,530; 2 |
+| The shared budgets of the mesh | 60; 3,405; 9,952; 2,695; 67,476; 41,890 |
+| The verdict that does not wait for a last probe | 16,955; 23,225; 46,265 |
+| The cure for lasting suspicions | 12,714; 3; 37,440 |
+| The three changes to the transport | 32,978; 50; 36,103 |
+| **This fix alone** | **47; 0; 0** |
+| All of them | 44; 63; 0; 0; 39; 0 |
+
+The host withheld 105 s of processor time in the second of the six rounds, and under 5 s in the others. Every run had late errors, as those of the last release do.
+
+A first try, with runs cut to 38 s and eight at a time, pointed at the shared budgets. That was noise: the host withheld up to 730 s, and the collapse mostly begins later. No simulated run had shown it either.
+
+Which of the fix's four parts does the harm was not traced. A likely cause is that suspicion is what sheds load: a suspected node gets no moves and no new copies, so without it the queues go on growing.
+A shared pipe that stands still behind a round trip of 3 s is the lesser harm. Its scenario is expected to fail again, and so is that of the move.

@@ -28,5 +28,5 @@ It gets its bytes, `WriterLost` and the end, where it got its bytes and `Lost`. 
 
 **Cost.** A node that alone was paused has lost all of 399 peers 2 ms after waking, or after 250 ms if it is cut off too, where that took no time.
 
-The changes to the mesh gave two pinned seeds other runs, in which they pass: 7,543, which was never traced, and 31,000,000,177, in which a node that had just started gave two peers up early. Neither is known to be cured.
+The changes to the mesh gave two pinned seeds other runs, in which they pass: 7,543, which was never traced, and 31,000,000,177, in which a node that had just started gave two peers up early. Neither is known to be cured, and the second fails again without [the cure for late nodes](bug-late-passed-for-silent.md).
 Seed 8,338 now fails, and is pinned: at 10% loss, a woken node's question about a writer and the answer take 0.7 s together.

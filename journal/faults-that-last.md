@@ -31,9 +31,11 @@ The first three were counted before the crowd's draws changed every seed.
 **Wrong guesses.** With four machines or more it found neither bug of the copies, since another node could always take one; now three in eight seeds have three. It missed the throttle until the crowd's inbox was small and none of its writers was on the holder's node.
 A shared budget as small as one write let the modest user use up its own share. And a copy on a node behind a wrong MTU is a copy until that node is given up.
 
-**What it found that was new.** Behind a queue, [a wrong MTU stopped streams, and moves were refused for good](bug-late-passed-for-silent.md); both are partly cured. These are open:
+**What it found that was new.** Behind a queue, [a wrong MTU stopped streams, and moves were refused for good](bug-late-passed-for-silent.md); their cures went with a fix that had to be taken out. These are open:
 
 - A holder that recruits a slow reader's node tries no other, so its bytes had one copy for over 10 s beside idle nodes.
 - After a failover one user's copies passed a node's shared budget, and another user's small write, for which no reader waited, was declined for good.
 - Behind a round trip of 2 s, a FIFO's standby hears no reader in time and gives the name up. The readers are told of a lost writer. Seed 40,000,000,058 is pinned for it.
 - Behind a round trip near 3 s, a sealed move can go to the arbiter and be refused each time.
+
+Without the cure for late nodes, six of the first 200 seeds fail, all among the 20 with a long queue. They are pinned.

@@ -354,10 +354,6 @@ impl Moves {
                 }
             });
         }
-        // Behind a long queue every node is unreachable now and then, and no move would ever be made.
-        if cx.peers.is_only_congested(node) {
-            return;
-        }
         let orphans = self.arrivals.iter().filter(|(_, arrival)| arrival.source == node);
         for id in Vec::from_iter(orphans.map(|(&id, _)| id)) {
             self.arrive(cx, id, |arrival, cx| arrival.on_source_unreachable(cx, processes));
