@@ -5,6 +5,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 
 ## Targets and results
 
+- [The targets of the work on limits, beside the results](limits-targets.md)
 - [The targets of the growth after c7121f03, beside the results](growth-targets.md)
 - [The figures up to c7121f03](the-figures-up-to-c7121f03.md)
 - [The baseline](baseline.md)

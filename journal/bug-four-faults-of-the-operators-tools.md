@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** an independent test of those tools. Each is checked by its finder's script on real nodes, and has no test in this repository yet.
+**Found by** an independent test of those tools. The first three fixes were checked by their finder's scripts on real nodes, and the last only by reading. None has a test in this repository yet.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
