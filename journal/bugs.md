@@ -22,6 +22,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A lock in a private `$TMPDIR` excludes nobody](bug-a-lock-in-a-private-tmpdir-excludes-nobody.md)
 - [A long `$TMPDIR` leaves no room for a socket's name](bug-a-long-tmpdir-leaves-no-room-for-a-socket.md)
 - [Under a long `give-up`, a name lapses before its streams](bug-a-name-lapses-before-its-streams.md)
+- [A late peer passed for a silent one](bug-late-passed-for-silent.md)
 
 ## Partly fixed
 
@@ -114,7 +115,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A node with many peers heard of its losses late](bug-a-node-with-many-peers-heard-of-losses-late.md)
 - [A stage called a pid dead that it had once given out](bug-a-stage-called-a-pid-dead-that-it-once-had.md)
 - [A stall destroyed what an idle sharer had borrowed](bug-a-stall-destroyed-a-loan.md)
-- [A late peer passed for a silent one](bug-late-passed-for-silent.md)
 - [Three seeds that the fixes of the rations turned up](bug-three-seeds-that-the-fixes-of-the-rations-turned-up.md)
 - [The tries of many nodes added up at a slow machine](bug-tries-add-up-at-a-slow-machine.md)
 - [A server's failed child ended its connection cleanly](bug-a-failed-child-ended-its-connection-cleanly.md)
