@@ -88,18 +88,23 @@ impl Buddies {
 
     /// Whether so many of its zone are shunned that the whole zone may be lost.
     pub fn is_in_stricken_zone(&self, now: Time, roster: &Roster, node: NodeId) -> bool {
-        let neighbours = self.shunned.keys().filter(|&&it| roster.zone(it) == roster.zone(node));
-        neighbours.filter(|&&it| self.is_shunned(now, it)).count() >= 2
+        let zone = roster.zone(node);
+        self.shunned_now(now).filter(|&it| roster.zone(it) == zone).nth(1).is_some()
     }
 
     /// Whether this node's zone may be cut off from all others.
     pub fn seems_cut_off(&self, now: Time, roster: &Roster) -> bool {
-        let shunned = self.shunned.keys().filter(|&&it| self.is_shunned(now, it));
-        let zones: BTreeSet<_> = shunned.filter_map(|&it| roster.zone(it)).collect();
+        let zones: BTreeSet<_> = self.shunned_now(now).filter_map(|it| roster.zone(it)).collect();
         zones.len() >= ZONES_SILENT_MAX
     }
 
     pub fn shunned_at(&self, node: NodeId) -> Option<Time> {
         self.shunned.get(&node).copied()
+    }
+
+    /// A node that has been cut off has shunned hundreds, and remembers them for a minute.
+    fn shunned_now(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        let recent = self.shunned.iter().filter(move |(_, since)| now.since(**since) < BACK_OFF);
+        recent.map(|(&node, _)| node)
     }
 }

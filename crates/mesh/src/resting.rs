@@ -10,12 +10,13 @@ use crate::evidence::Evidence;
 use crate::limits::FRESH;
 use crate::peer::{Own, Peer, Rest};
 use crate::time::Time;
+use crate::times::Places;
 
 pub(crate) struct Resting {
     me: NodeId,
     peers: Table<Rest>,
-    /// Whether one of them is watched, by place in the roster.
-    watched: Vec<bool>,
+    /// Those of them that are watched.
+    watched: Places,
     /// When the hubs were last reached, and when the links last overran a queue if that was lately. Both are as
     /// of the latest sweep.
     pub vouched: Option<Time>,
@@ -24,12 +25,17 @@ pub(crate) struct Resting {
 
 impl Resting {
     pub fn new(me: NodeId, members: usize) -> Self {
-        let (peers, watched) = (Table::default(), vec![false; members]);
+        let (peers, watched) = (Table::default(), Places::none(members));
         Self { me, peers, watched, vouched: None, overrun: None }
     }
 
     pub fn len(&self) -> usize {
         self.peers.len()
+    }
+
+    /// How many of them are watched.
+    pub fn watched(&self) -> usize {
+        self.watched.count()
     }
 
     pub fn statuses(&self) -> impl Iterator<Item = PeerStatus> {
@@ -38,8 +44,9 @@ impl Resting {
 
     pub fn wake(&mut self, node: NodeId, awake: &mut Table<Peer>, evidence: &Evidence) {
         if let Some(rest) = self.peers.swap_remove(&node) {
-            evidence.roster.place(node).into_iter().for_each(|place| self.watched[place] = false);
-            awake.insert(node, rest.wake(self.me, node, self.vouched, self.overrun, evidence));
+            let peer = rest.wake(self.me, node, self.vouched, self.overrun, evidence);
+            peer.contact.place().into_iter().for_each(|place| self.watched.set(place, false));
+            awake.insert(node, peer);
         }
     }
 
@@ -55,8 +62,11 @@ impl Resting {
 
     /// The places have changed, and the peers that have none any more have been woken.
     pub fn set_roster(&mut self, evidence: &Evidence) {
-        let is_watched = |node| self.peers.get(node).is_some_and(|it| it.is_watched);
-        self.watched = evidence.roster.listing().nodes.iter().map(is_watched).collect();
+        self.watched = Places::none(evidence.roster.listing().nodes.len());
+        let watched = self.peers.iter().filter(|(_, rest)| rest.is_watched);
+        for place in watched.filter_map(|(&node, _)| evidence.roster.place(node)) {
+            self.watched.set(place, true);
+        }
     }
 
     /// Begins a sweep.
@@ -66,8 +76,8 @@ impl Resting {
             self.wake_where(awake, evidence, |_, rest| rest.is_watched);
             awake.values_mut().for_each(|peer| peer.wait = None);
         }
-        let stale = self.proofs(evidence).filter(|it| it.1 + FRESH <= now);
-        let stale = Vec::from_iter(stale.map(|it| evidence.roster.listing().nodes[it.0]));
+        let stale = evidence.stale(now).filter(|&place| self.watched.contains(place));
+        let stale = Vec::from_iter(stale.map(|place| evidence.roster.listing().nodes[place]));
         let nodes = stale.into_iter().chain(evidence.returned_nodes());
         nodes.for_each(|node| self.wake(node, awake, evidence));
         (self.vouched, self.overrun) = (own.hubs_reached, own.overrun);
@@ -84,20 +94,14 @@ impl Resting {
         awake.retain(|&node, peer| {
             let rest = peer.wait.is_none().then(|| peer.rest(now, own, evidence));
             let Some(rest) = rest.flatten() else { return true };
-            let place = evidence.roster.place(node);
-            place.into_iter().for_each(|place| self.watched[place] = rest.is_watched);
+            let place = peer.contact.place();
+            place.into_iter().for_each(|place| self.watched.set(place, rest.is_watched));
             self.peers.insert(node, rest);
             false
         });
         if awake.capacity() > 4 * awake.len().max(4) {
             awake.shrink_to(2 * awake.len());
         }
-        self.proofs(evidence).map(|it| it.1).min().map_or(Time::NEVER, |proof| proof + FRESH)
-    }
-
-    /// Of the watched ones, with their places.
-    fn proofs(&self, evidence: &Evidence) -> impl Iterator<Item = (usize, Time)> {
-        let all = evidence.proofs().iter().copied().enumerate().zip(&self.watched);
-        all.filter_map(|(proof, &is_watched)| is_watched.then_some(proof))
+        evidence.proofs().earliest(&self.watched).map_or(Time::NEVER, |proof| proof + FRESH)
     }
 }
