@@ -13,6 +13,8 @@ Two things are needed: the fact, and that it is known before the end of the othe
 | The closer ends its writing half as lost, as a stage's relay does for a kernel's reset. | Every program on the libraries would get `WriterLost` for a close that its documents call clean, as would the channels of `run` and of services. |
 | **The ledger notes it when its last reader goes, and the last receipt carries it.** | Chosen. `Status::is_left_unread`. |
 
+It must not count on a stream that has more than the connection's bytes: [that reset a moved Unix client](bug-a-shutdown-of-a-carried-unix-connection-was-a-reset.md).
+
 A door used to shut its writing half down when the client did, and so could hear nothing later. It now half closes it.
 
 ## The order

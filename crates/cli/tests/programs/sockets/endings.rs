@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
+use std::time::Duration;
 
 use rustix::process::Signal;
 
@@ -192,6 +193,29 @@ fn a_unix_server_reads_a_clean_end_if_both_had_shut_down_before_the_move() {
     assert_eq!(job.finish().expect(0, &[]), "answer\n");
     eventually("the anchor has gone", || rig.list("ps").is_empty());
     assert_eq!(server.read(&mut [0]).unwrap(), 0);
+}
+
+/// The stream is sure to have something unread when this client stops reading. In the test above, that is a race.
+#[test]
+fn a_unix_clients_shutdown_resets_neither_side_though_bytes_are_on_their_way_to_it() {
+    let rig = rig();
+    let program = "pause(); it.shutdown(socket.SHUT_RDWR); pause()
+print(len(it.makefile('rb').read()) > 0)";
+    let (mut job, mut server) = start_with(&rig, "", program);
+    rig.ok(&rig.move_command(CLIENT));
+    eventually("bytes wait in the stream", || {
+        server.write_all(&[0; 32 << 10]).unwrap();
+        std::thread::sleep(Duration::from_millis(50));
+        rig.list("streams").iter().any(|it| it["queued_bytes"].as_u64() > Some(32 << 10))
+    });
+    job.feed(b"\n");
+    assert_eq!(job.read_line(), "paused");
+    assert_eq!(server.read(&mut [0]).unwrap(), 0);
+    // Nothing shows that no reset is on its way.
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(server.read(&mut [0]).unwrap(), 0);
+    job.feed(b"\n");
+    assert_eq!(job.finish().expect(0, &[]), "True\n");
 }
 
 #[test]

@@ -123,12 +123,14 @@ impl Relay {
             let to_stream = &mut self.to_stream;
             match result {
                 Ok(Reply::Ready(_)) if !to_stream.has_no_reader => to_stream.has_no_reader = true,
-                Ok(
-                    Reply::Ready(_)
-                    | Reply::Status(
-                        Status { writing_lost: true, .. } | Status { is_left_unread: true, .. },
-                    ),
-                ) => {
+                Ok(Reply::Ready(_) | Reply::Status(Status { writing_lost: true, .. })) => {
+                    (to_stream.peer, self.to_socket.ends_in_reset) = (Peer::Gone, true);
+                }
+                // Beside a `control` this says nothing of the connection. Such a stream also carries receipts
+                // and an end, and its reader goes at a mere shutdown.
+                Ok(Reply::Status(Status { is_left_unread: true, .. }))
+                    if self.control.is_none() =>
+                {
                     (to_stream.peer, self.to_socket.ends_in_reset) = (Peer::Gone, true);
                 }
                 Ok(Reply::Status(Status { is_half_closed: true, .. })) => {
