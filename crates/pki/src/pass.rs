@@ -80,7 +80,7 @@ impl Credentials {
             chain: copy(&self.chain()?),
             signature: Vec::new(),
         };
-        pass.signature = self.sign(&pass.statement())?;
+        pass.signature = self.signer()?.sign(&pass.statement()).map_err(unusable)?;
         let (revoked, authorities) = (trust.revoked.clone(), copy(&trust.authorities));
         Ok(IssuedPass { pass, revoked, authorities })
     }
@@ -96,14 +96,6 @@ impl Credentials {
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         Ok(config)
-    }
-
-    fn sign(&self, statement: &[u8]) -> Result<Vec<u8>, Error> {
-        let provider = provider();
-        let key = provider.key_provider.load_private_key(self.key()?).map_err(unusable)?;
-        let schemes = provider.signature_verification_algorithms.supported_schemes();
-        let signer = key.choose_scheme(&schemes).ok_or_else(|| unusable("the key cannot sign"))?;
-        signer.sign(statement).map_err(unusable)
     }
 }
 

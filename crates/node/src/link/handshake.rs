@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use driftline_arbiter::Entry;
 use driftline_core::NodeId;
 use driftline_mesh::Epoch;
-use driftline_pki::{Certificate, Credentials, Endorsement, Trust, is_reserved};
+use driftline_pki::{Certificate, Credentials, Endorser, Trust, is_reserved};
 use mio::net::TcpStream;
 use rustls::client::UnbufferedClientConnection;
 use rustls::server::UnbufferedServerConnection;
@@ -36,15 +36,15 @@ pub(crate) struct Introduction {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     pub trust: Trust,
-    pub(super) endorsement: Arc<Endorsement>,
+    pub(super) endorser: Arc<Endorser>,
 }
 
 impl Introduction {
     pub fn new(me: Entry, credentials: &Credentials) -> Result<Self, driftline_pki::Error> {
         let (client, server) = (credentials.client_config()?, credentials.server_config()?);
         let (client, server, trust) = (client.into(), server.into(), credentials.trust()?);
-        let endorsement = Endorsement::new(credentials, me.id.0, &me.sign_key)?.into();
-        Ok(Self { me, client, server, trust, endorsement })
+        let endorser = Endorser::new(credentials, me.id.0, &me.sign_key)?.into();
+        Ok(Self { me, client, server, trust, endorser })
     }
 
     /// Says whether some that were trusted may be so no longer.

@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use driftline_arbiter::Ration;
-use driftline_codec::Version;
 use driftline_core::NodeId;
 use rustc_hash::FxHashMap;
 
@@ -72,11 +71,9 @@ impl Callers {
         arrival: Arrival,
         peers: &Peers,
     ) -> Result<(), Fault> {
-        let (preface, _) = Preface::read(body).ok_or(Fault::Malformed("a short hello"))?;
+        let (preface, _) = Preface::read(body)?;
         let is_known = peers.find(preface.from).is_some_and(|it| it.address == arrival.from);
-        if let Err(mismatch) = Version::new(preface.version.try_into().unwrap_or(u32::MAX)) {
-            Err(Fault::Version(mismatch))
-        } else if preface.to != me {
+        if preface.to != me {
             Err(Fault::Restarted(preface.to))
         } else if is_known || self.strangers.allows_one() {
             Ok(())

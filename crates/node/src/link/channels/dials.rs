@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use driftline_arbiter::Entry;
+use driftline_codec::Version;
 use driftline_core::NodeId;
 use driftline_transport::PACKET_BYTES_MIN;
 use rustc_hash::FxHashMap;
@@ -86,8 +87,9 @@ impl Dials {
             awaits_echo: dial.call.is_tested,
             hello: None,
         });
+        let version = Version::spoken();
         if attempt.awaits_echo {
-            let preface = Preface::new(us.me.id, peer.id);
+            let preface = Preface::new(version, us.me.id, peer.id);
             let mut test =
                 Header { kind: Kind::Test, channel, number: 0 }.with_body(&preface.to_vec());
             test.resize(PACKET_BYTES_MIN + SEAL_BYTES, 0);
@@ -96,7 +98,9 @@ impl Dials {
         let hello = match &mut attempt.hello {
             Some(hello) => hello,
             none => {
-                none.insert(keyring.say_hello(us, peer, channel, dial.call, packet_bytes())?.into())
+                let hello =
+                    keyring.say_hello(us, peer, (version, channel), dial.call, packet_bytes());
+                none.insert(hello?.into())
             }
         };
         let number = attempt.began.elapsed().as_micros() as u64;

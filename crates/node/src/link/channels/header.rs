@@ -4,13 +4,15 @@
 //! | --- | --- | --- |
 //! | test | Zero. | A `Preface`, and padding. |
 //! | echo | Zero. | That of the test. |
-//! | hello | When it was sent, in microseconds since the dial's first. | A `Preface`, and Noise's first message. |
-//! | welcome | That of the hello. | How long the hello waited, and Noise's second message. |
+//! | hello | When it was sent, in microseconds since the dial's first. | A `Preface`, and the handshake's first message. |
+//! | welcome | That of the hello. | How long the hello waited, and the second message. |
 //! | packet | The nonce. | One of the transport's packets, sealed. An empty one is a goodbye, and one of a zero byte says too that the daemon has ended. |
 
 use bytes::BufMut;
 use driftline_codec::Version;
 use driftline_core::NodeId;
+
+use crate::link::fault::Fault;
 
 /// The kernel tells these datagrams from heartbeats by the top bit of their first byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +38,7 @@ pub(super) struct Header {
 /// What a test or a hello says before its receiver has done any costly work. The handshake authenticates it.
 #[derive(Clone, Copy)]
 pub(super) struct Preface {
-    pub version: u64,
+    pub version: Version,
     pub from: NodeId,
     pub to: NodeId,
 }
@@ -68,18 +70,21 @@ impl Header {
 }
 
 impl Preface {
-    pub fn new(from: NodeId, to: NodeId) -> Self {
-        Self { version: Version::spoken().number().into(), from, to }
+    pub fn new(version: Version, from: NodeId, to: NodeId) -> Self {
+        Self { version, from, to }
     }
 
     /// Also returns what follows it.
-    pub fn read(body: &[u8]) -> Option<(Self, &[u8])> {
-        let ([version, from, to], rest) = read_words(body)?;
-        Some((Self { version, from: NodeId(from), to: NodeId(to) }, rest))
+    pub fn read(body: &[u8]) -> Result<(Self, &[u8]), Fault> {
+        let ([version, from, to], rest) =
+            read_words(body).ok_or(Fault::Malformed("a short hello"))?;
+        let version =
+            Version::new(version.try_into().unwrap_or(u32::MAX)).map_err(Fault::Version)?;
+        Ok((Self { version, from: NodeId(from), to: NodeId(to) }, rest))
     }
 
     pub fn to_vec(self) -> Vec<u8> {
-        [self.version, self.from.0, self.to.0].map(u64::to_le_bytes).concat()
+        [self.version.number().into(), self.from.0, self.to.0].map(u64::to_le_bytes).concat()
     }
 }
 

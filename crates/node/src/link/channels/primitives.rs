@@ -20,7 +20,9 @@ struct Curve {
     pair: Option<KeyPair>,
 }
 
-struct Sha256(digest::Context);
+/// It gathers its input. A handshake takes forty hashes, and AWS-LC allocates for each that it takes in parts.
+#[derive(Default)]
+struct Sha256(Vec<u8>);
 
 #[derive(Default)]
 struct AesGcm([u8; KEY_BYTES]);
@@ -45,8 +47,7 @@ impl CryptoResolver for Primitives {
     }
 
     fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
-        let new = || Box::new(Sha256(digest::Context::new(&SHA256))) as _;
-        matches!(choice, HashChoice::SHA256).then(new)
+        matches!(choice, HashChoice::SHA256).then(|| Box::new(Sha256::default()) as _)
     }
 
     fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn Cipher>> {
@@ -115,15 +116,15 @@ impl Hash for Sha256 {
     }
 
     fn reset(&mut self) {
-        self.0 = digest::Context::new(&SHA256);
+        self.0.clear();
     }
 
     fn input(&mut self, data: &[u8]) {
-        self.0.update(data);
+        self.0.extend(data);
     }
 
     fn result(&mut self, into: &mut [u8]) {
-        into[..SHA256.output_len()].copy_from_slice(self.0.clone().finish().as_ref());
+        into[..SHA256.output_len()].copy_from_slice(digest::digest(&SHA256, &self.0).as_ref());
     }
 }
 
