@@ -3,9 +3,11 @@
 //! Whatever may have lost a frame raises the pair's epoch, and the node that raised it probes the
 //! other until that one has said the same. So both hear of every reset and every loss, and since a
 //! link opens only between equal epochs, both hear of it before any later frame.
+//!
+//! A release is mostly told by the link's own goodbyes, and then neither node probes.
 
 use crate::driver::{Epoch, PeerEvent};
-use crate::limits::{DEADLINE, MEMORY};
+use crate::limits::{DEADLINE, MEMORY, SWEEP};
 use crate::time::Time;
 
 #[derive(Clone, Copy)]
@@ -19,6 +21,8 @@ pub(crate) struct Session {
     /// Until then, what the core asks for was meant for the link or the session that has ended.
     closes_untaken: u32,
     loss_untaken: bool,
+    /// `epoch` has risen by a release, of which the link itself tells the peer.
+    is_released: bool,
 }
 
 impl Session {
@@ -29,6 +33,7 @@ impl Session {
             changed: now,
             closes_untaken: 0,
             loss_untaken: false,
+            is_released: false,
         }
     }
 
@@ -43,7 +48,14 @@ impl Session {
 
     /// The peer has not named the present epoch, and may be alive to hear of it.
     pub fn has_news(&self, now: Time, is_listed: impl FnOnce() -> bool) -> bool {
-        self.theirs < self.epoch && (now.since(self.changed) < DEADLINE || is_listed())
+        let is_untold = self.theirs < self.epoch && self.awaits_goodbye(now).is_none();
+        is_untold && (now.since(self.changed) < DEADLINE || is_listed())
+    }
+
+    /// Until when the peer's goodbye may yet make a probe needless.
+    pub fn awaits_goodbye(&self, now: Time) -> Option<Time> {
+        let until = (self.is_released && self.theirs < self.epoch).then(|| self.changed + SWEEP);
+        until.filter(|&until| now < until)
     }
 
     pub fn is_settled(&self) -> bool {
@@ -74,16 +86,17 @@ impl Session {
 
     /// It is then told for a while, even if it has left the roster.
     pub fn on_peer_behind(&mut self, now: Time) {
-        self.changed = now;
+        (self.changed, self.is_released) = (now, false);
     }
 
-    pub fn adopt(&mut self, now: Time, epoch: Epoch) {
-        (self.epoch, self.changed) = (epoch, now);
+    /// The driver has dropped the link, and has said goodbye if that `was_open`.
+    pub fn release(&mut self, now: Time, was_open: bool) {
+        (self.epoch, self.changed, self.is_released) = (self.epoch.next_link(), now, was_open);
     }
 
-    /// As `adopt`, where the driver is given an `Order::Close` with this event.
+    /// The driver is given an `Order::Close` with this event.
     pub fn close(&mut self, now: Time, epoch: Epoch, event: PeerEvent) {
-        self.adopt(now, epoch);
+        (self.epoch, self.changed, self.is_released) = (epoch, now, false);
         self.closes_untaken += 1;
         self.loss_untaken |= event == PeerEvent::Lost;
     }

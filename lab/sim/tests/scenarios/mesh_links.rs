@@ -776,3 +776,20 @@ fn the_one_relay_among_thirty_is_found() {
         assert!(!has_lost(&m, 0, 1), "a pair with a way round was lost");
     }
 }
+
+#[test]
+fn a_release_is_told_without_a_probe_whether_one_side_makes_it_or_both() {
+    for releasers in [&[(0, 1)][..], &[(0, 1), (1, 0)]] {
+        let mut m = cluster(3);
+        link(&mut m, 0, 1);
+        run(&mut m, 5 * SECOND);
+        releasers.iter().for_each(|&(machine, peer)| m.release(machine, peer).unwrap());
+        let probes = |m: &Meshes| [0, 1].map(|it| m.packets_sent(it).probing);
+        let before = probes(&m);
+        run(&mut m, 10 * SECOND);
+        assert_eq!(probes(&m), before);
+        assert_eq!(told(&m, 1, 0), &[Reset][releasers.len() - 1..]);
+        assert!(!m.has_channel(1, 0));
+        flows(&mut m);
+    }
+}

@@ -3,11 +3,17 @@
 //! When a daemon is killed, the kernel closes its TCP connections, and its peers know at once. Nothing does
 //! that for datagrams, so a crash would take as long to notice as a loss of power. A second process
 //! therefore waits for the daemon's end and sends a goodbye of its own kind, the *will*.
+//!
+//! A node that merely has no more use for a channel says so by a third kind, the *release*. The peer answers
+//! with its goodbye, and then both know the pair's next epoch.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
+use driftline_core::NodeId;
+use driftline_mesh::Epoch;
 use rustc_hash::FxHashMap;
+use subtle::ConstantTimeEq;
 
 use super::header::ChannelId;
 use crate::sys::LastDatagrams;
@@ -15,16 +21,26 @@ use crate::sys::LastDatagrams;
 /// Of closed channels, the goodbyes of between this many and twice as many are kept.
 const CLOSED_MAX: usize = 512;
 
-/// What a will holds. No packet of the transport is as short.
+/// What a will holds, and a release. No packet of the transport is as short.
 pub(super) const WILL: &[u8] = &[0];
+pub(super) const RELEASE: &[u8] = &[1];
 
 /// Its receiver, and the datagram.
-type Goodbye = (SocketAddr, Box<[u8]>);
+pub(super) type Goodbye = (SocketAddr, Box<[u8]>);
+
+/// A release that has yet to be answered.
+pub(super) struct Release {
+    pub peer: NodeId,
+    pub epoch: Epoch,
+    pub answer: Box<[u8]>,
+}
+
+type Closed = (Goodbye, Option<Box<Release>>);
 
 pub(super) struct Goodbyes {
     wills: LastDatagrams,
     /// The newer and the older.
-    closed: [FxHashMap<u64, Goodbye>; 2],
+    closed: [FxHashMap<u64, Closed>; 2],
 }
 
 impl Goodbyes {
@@ -37,16 +53,22 @@ impl Goodbyes {
         self.wills.table().insert(channel.0, will);
     }
 
-    pub fn on_closed(&mut self, channel: ChannelId, goodbye: Goodbye) {
+    pub fn on_closed(&mut self, channel: ChannelId, goodbye: Goodbye, release: Option<Release>) {
         if self.closed[0].len() >= CLOSED_MAX {
             self.closed[1] = std::mem::take(&mut self.closed[0]);
         }
         self.wills.table().remove(&channel.0);
-        self.closed[0].insert(channel.0, goodbye);
+        self.closed[0].insert(channel.0, (goodbye, release.map(Box::new)));
     }
 
     pub fn of_closed(&self, channel: ChannelId) -> Option<&Goodbye> {
-        self.closed.iter().find_map(|table| table.get(&channel.0))
+        self.closed.iter().find_map(|table| Some(&table.get(&channel.0)?.0))
+    }
+
+    /// The release that this datagram of a closed channel answers, once.
+    pub fn take_answered(&mut self, channel: ChannelId, datagram: &[u8]) -> Option<Box<Release>> {
+        let (_, release) = self.closed.iter_mut().find_map(|table| table.get_mut(&channel.0))?;
+        release.take_if(|it| it.answer.ct_eq(datagram).into())
     }
 }
 
@@ -67,7 +89,7 @@ mod tests {
         for id in [1, 2] {
             goodbyes.on_opened(ChannelId(id.into()), (to, [id].into()));
         }
-        goodbyes.on_closed(ChannelId(1), (to, [0].into()));
+        goodbyes.on_closed(ChannelId(1), (to, [0].into()), None);
         goodbyes
     }
 

@@ -6,7 +6,7 @@
 //! | echo | Zero. | That of the test. |
 //! | hello | When it was sent, in microseconds since the dial's first. | A `Preface`, and the handshake's first message. |
 //! | welcome | That of the hello. | How long the hello waited, and the second message. |
-//! | packet | The nonce. | One of the transport's packets, sealed. An empty one is a goodbye, and one of a zero byte says too that the daemon has ended. |
+//! | packet | The nonce. | One of the transport's packets, sealed. An empty one is a goodbye, and one of a single byte says why too: see `goodbyes.rs`. |
 
 use bytes::BufMut;
 use driftline_codec::Version;

@@ -40,6 +40,8 @@ pub(super) struct Connection<F> {
     pub is_confirmed: bool,
     /// A channel whose hello must wait until padding has been there and back.
     pub needs_test: bool,
+    /// The sides that have released it, and have had no answer.
+    pub is_released: [bool; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -82,6 +84,7 @@ impl<F: Payload> Connection<F> {
             streams: None,
             hello: (Time(0), Duration::ZERO),
             is_confirmed: false,
+            is_released: [false; 2],
             needs_test: matches!(purpose, Purpose::Link { tested: true, .. }),
         }
     }

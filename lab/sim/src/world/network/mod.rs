@@ -182,6 +182,10 @@ impl<F: Payload> Network<F> {
     }
 
     pub fn release(&mut self, env: &mut Env, host: HostId, peer: HostId) {
+        if let Some(open) = self.links.get(&(host, peer)).and_then(|link| link.open) {
+            let connection = &mut self.connections[open];
+            connection.is_released[connection.side_of(host)] = true;
+        }
         self.drop_link(env, host, peer);
         self.inputs[host].forget(peer);
         self.tell(env, host, peer, Mesh::release);
