@@ -9,8 +9,8 @@ use rustls::sign::Signer;
 use serde::{Deserialize, Serialize};
 use webpki::EndEntityCert;
 
-use crate::credentials::{provider, unusable};
-use crate::{Credentials, Error, Trust, certifies, is_reserved};
+use crate::credentials::unusable;
+use crate::{Credentials, Error, Standing, Trust, certifies, is_reserved};
 
 /// A member's certificates, and how it signs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +68,7 @@ impl Endorser {
 }
 
 impl Endorsement {
-    /// Returns the signer's certificates, if the node of that name has signed the statement.
+    /// Fails unless the node of that name has signed the statement.
     /// The signature of a `Statement::Key` is the one in here.
     pub fn check(
         self,
@@ -76,22 +76,20 @@ impl Endorsement {
         name: &str,
         statement: Statement,
         signature: &[u8],
-    ) -> Result<Vec<CertificateDer<'static>>, Unendorsed> {
+    ) -> Result<Standing, Unendorsed> {
         let chain: Vec<_> = self.chain.into_iter().map(CertificateDer::from).collect();
-        if !trust.still_accepts(&chain) {
-            return Err(Unendorsed::Untrusted);
-        }
+        let standing = trust.accept(&chain).ok_or(Unendorsed::Untrusted)?;
         if is_reserved(name) || !certifies(&chain[0], name) {
             return Err(Unendorsed::Misnamed);
         }
         let own = EndEntityCert::try_from(&chain[0]).map_err(|_| Unendorsed::Untrusted)?;
         let signature =
             if let Statement::Key { .. } = statement { &self.signature } else { signature };
-        let is_signed = (provider().signature_verification_algorithms.mapping.iter())
+        let is_signed = (trust.algorithms.mapping.iter())
             .filter(|(scheme, _)| u16::from(*scheme) == self.scheme)
             .flat_map(|(_, algorithms)| *algorithms)
             .any(|it| own.verify_signature(*it, &statement.to_vec(), signature).is_ok());
-        if is_signed { Ok(chain) } else { Err(Unendorsed::Unsigned) }
+        if is_signed { Ok(standing) } else { Err(Unendorsed::Unsigned) }
     }
 }
 

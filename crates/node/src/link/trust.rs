@@ -64,12 +64,16 @@ impl Links {
         peers.review(&trust.revoked, SystemTime::now());
         for (&peer, link) in &self.links {
             let Some(open) = &link.open else { continue };
-            let chain = match &open.carrier {
-                Carrier::Channel(_) => self.channels.chain(peer),
-                Carrier::Tcp { connection, .. } => connection.session.peer_chain(),
+            let (certificate, is_trusted) = match &open.carrier {
+                Carrier::Channel(_) => (self.channels.standing(peer))
+                    .map(|it| (it.certificate().clone(), trust.upholds(it)))
+                    .unwrap_or_default(),
+                Carrier::Tcp { connection, .. } => {
+                    let chain = connection.session.peer_chain();
+                    (Certificate::first_of(chain), trust.still_accepts(chain))
+                }
             };
-            let certificate = Certificate::first_of(chain);
-            if trust.still_accepts(chain) {
+            if is_trusted {
                 peers.watch_expiry(&certificate);
                 continue;
             }
