@@ -41,7 +41,7 @@ pub(crate) struct Listing {
 impl Roster {
     pub fn new(members: impl IntoIterator<Item = Member>) -> Self {
         let mut members: Vec<_> = members.into_iter().collect();
-        members.sort_unstable_by_key(|member| (member.zone, hash(member.id), member.id));
+        members.sort_by_cached_key(|member| (member.zone, hash(member.id), member.id));
         let nodes: Arc<[NodeId]> = members.iter().map(|member| member.id).collect();
         let mut version = Xxh3Default::new();
         nodes.iter().for_each(|node| version.update(&node.0.to_le_bytes()));

@@ -8,7 +8,9 @@ use driftline_sim::{
     Traffic, run_mesh_seed, run_slow_readers, run_slow_zone,
 };
 
-use crate::mesh::{cluster, confine, has_lost, link, others, patient_cluster, run, witnesses};
+use crate::mesh::{
+    cluster, confine, has_lost, link, others, patient_cluster, run, told, witnesses,
+};
 use crate::support::{Script, frames};
 
 /// One node, which is no witness, and all the others watch each other.
@@ -134,6 +136,32 @@ fn a_peer_that_answers_nobody_is_asked_ever_less_and_is_served_as_soon_as_it_is_
         assert_eq!(m.waited(writer, absent), None, "phase {phase}");
         assert_no_loss(&m);
     }
+}
+
+/// Nearly all nodes are peers of one of the daemons of a machine, and have those streams to restart meanwhile.
+#[test]
+fn daemons_that_have_ended_are_lost_in_time_and_cost_no_probe_dial_or_waking() {
+    let mut m = cluster(80);
+    let (writer, dead) = (others(&m)[0], others(&m)[1..13].to_vec());
+    dead.iter().for_each(|&peer| link(&mut m, writer, peer));
+    let cost = |m: &Meshes| [m.packets_sent(writer).probing, m.wakings(writer)];
+    let before = cost(&m);
+    for &peer in &dead {
+        m.report_death(writer, peer);
+        m.strike(Fault::Crash(peer));
+    }
+    run(&mut m, 100 * MS);
+    assert!(dead.iter().all(|&peer| told(&m, writer, peer).contains(&Suspected)));
+    dead.iter().for_each(|&peer| m.send(writer, peer, 8).unwrap());
+    run(&mut m, 4_400 * MS);
+    assert!(dead.iter().all(|&peer| has_lost(&m, writer, peer)), "the loss came late");
+
+    // A stream that arrives later may still name one of them.
+    m.send(writer, dead[0], 8).unwrap();
+    run(&mut m, 500 * MS);
+    assert_eq!(told(&m, writer, dead[0]).iter().filter(|&&it| it == Lost).count(), 2);
+    let [sent, wakings] = [0, 1].map(|it| cost(&m)[it] - before[it]);
+    assert!(sent == 0 && wakings <= 60, "it sent {sent} packets, and woke {wakings} times in 5 s");
 }
 
 /// Dozens of nodes may share the machine that is cut off, and must all have time for their verdicts.
