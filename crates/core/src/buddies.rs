@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use crate::id::{Id, NodeId};
-use crate::roster::{Duty, Roster, affinity};
+use crate::roster::{Duty, Roster, affinity, first};
 use crate::time::Time;
 use crate::timing::{BACK_OFF, CACHE_LIFE};
 
@@ -32,15 +32,14 @@ pub(crate) struct Buddies {
 impl Buddies {
     pub fn choose(&mut self, me: NodeId, roster: &Roster) {
         let known = [take(&mut self.ranked), take(&mut self.former)].concat();
-        let willing = |&node: &NodeId| node != me && roster.duty(node) != Duty::Drained;
-        let mut nodes: Vec<_> = roster.nodes().filter(willing).collect();
-        nodes.sort_by_cached_key(|&node| {
-            (roster.is_leaving(node), Reverse(affinity(Id { birth: me, serial: 0 }, node)))
-        });
-        let (near, far): (Vec<_>, Vec<_>) =
-            nodes.into_iter().partition(|&node| roster.zone(node) == roster.zone(me));
+        let (home, mut near, mut far) = (roster.zone(me), Vec::new(), Vec::new());
+        for (node, zone, duty) in roster.members().filter(|it| it.0 != me && it.2 != Duty::Drained)
+        {
+            let rank = (duty.is_leaving(), Reverse(affinity(Id { birth: me, serial: 0 }, node)));
+            if Some(zone) == home { &mut near } else { &mut far }.push((rank, node));
+        }
         // Those of this zone come last, for when it is the only one or is cut off from all others.
-        self.ranked = far.into_iter().take(BUDDIES).chain(near.into_iter().take(BUDDIES)).collect();
+        self.ranked = [first(BUDDIES, far), first(BUDDIES, near)].concat();
         // A roster that is being filled again may stay short for long, and must cost no choice.
         let room = known.len().saturating_sub(self.ranked.len()).max(FORMER);
         self.former = known.into_iter().filter(|&node| !roster.contains(node)).take(room).collect();

@@ -98,6 +98,11 @@ impl Roster {
         self.zones.keys().copied()
     }
 
+    /// In the same order, without looking each up.
+    pub fn members(&self) -> impl Iterator<Item = (NodeId, Zone, Duty)> + '_ {
+        self.zones.iter().map(|(&node, &zone)| (node, zone, self.duty(node)))
+    }
+
     /// The `count` nodes that `key` ranks highest, best first, of those that stay if any does.
     pub(crate) fn top(&self, key: Id, count: usize) -> Vec<NodeId> {
         let mut nodes = self.top_and_draining(key, count);
@@ -110,14 +115,24 @@ impl Roster {
 
     /// With those that were among them before they began to drain, which some may not have heard.
     pub(crate) fn top_and_draining(&self, key: Id, count: usize) -> Vec<NodeId> {
-        let mut nodes: Vec<_> =
-            self.nodes().filter(|&node| self.duty(node) != Duty::Drained).collect();
-        nodes.sort_by_cached_key(|&node| Reverse(affinity(key, node)));
+        let nodes = self.nodes().filter(|&node| self.duty(node) != Duty::Drained);
+        let ranked = nodes.map(|node| (Reverse(affinity(key, node)), node));
+        let mut nodes = first(count + self.duties.len(), ranked.collect());
         let mut staying = (0..nodes.len()).filter(|&at| !self.is_leaving(nodes[at]));
         nodes.truncate(staying.nth(count).unwrap_or(nodes.len()));
         nodes.shrink_to_fit();
         nodes
     }
+}
+
+/// The `count` nodes of the least ranks, in order. Every node does this at each change of the roster.
+pub(crate) fn first<Rank: Ord>(count: usize, mut ranked: Vec<(Rank, NodeId)>) -> Vec<NodeId> {
+    if count < ranked.len() {
+        ranked.select_nth_unstable(count);
+        ranked.truncate(count);
+    }
+    ranked.sort_unstable();
+    ranked.iter().map(|it| it.1).collect()
 }
 
 /// How strongly `key` draws `node`: the same on every node, in every release.

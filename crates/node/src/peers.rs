@@ -317,10 +317,10 @@ impl Peers {
 }
 
 pub(crate) fn for_the_mesh(roster: &Roster) -> driftline_mesh::Roster {
-    driftline_mesh::Roster::new(roster.nodes().map(|node| driftline_mesh::Member {
+    driftline_mesh::Roster::new(roster.members().map(|(node, zone, duty)| driftline_mesh::Member {
         id: to_mesh(node),
-        zone: roster.zone(node).map_or(0, |zone| zone.0),
-        draining: roster.duty(node).is_leaving(),
+        zone: zone.0,
+        draining: duty.is_leaving(),
     }))
 }
 
