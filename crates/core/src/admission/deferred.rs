@@ -42,7 +42,9 @@ const SHARES: usize = 4;
 const SHARE_MIN: usize = 32;
 
 pub struct Deferred<T> {
-    is_strained: bool,
+    /// By `Class`, how many more may go ahead before the next `allow`. A node whose links are idle would
+    /// otherwise take a second turn for each write, and wait for a core again.
+    room: [usize; 2],
     writes: FxHashMap<ProcessId, Call>,
     /// It may name processes whose writes have been taken along since.
     order: [VecDeque<(ProcessId, T)>; 2],
@@ -50,7 +52,7 @@ pub struct Deferred<T> {
 
 impl<T> Default for Deferred<T> {
     fn default() -> Self {
-        Self { is_strained: false, writes: FxHashMap::default(), order: Default::default() }
+        Self { room: [usize::MAX; 2], writes: FxHashMap::default(), order: Default::default() }
     }
 }
 
@@ -76,12 +78,14 @@ impl<T: Copy> Deferred<T> {
         let follows = self.release(process, inputs);
         // A timeout runs only from when the core has the call.
         let may_wait = matches!(call.request, Request::Write { .. }) && call.timeout.is_none();
-        if self.is_strained && may_wait && !follows {
-            self.writes.insert(process, call);
-            self.order[class as usize].push_back((process, now()));
-        } else {
-            inputs.push_back(Input::Call { process, call });
+        if may_wait && !follows {
+            let Some(room) = self.room[class as usize].checked_sub(1) else {
+                self.writes.insert(process, call);
+                return self.order[class as usize].push_back((process, now()));
+            };
+            self.room[class as usize] = room;
         }
+        inputs.push_back(Input::Call { process, call });
     }
 
     /// Call it before queueing any other input about the process. Says whether it had a write here.
@@ -96,7 +100,6 @@ impl<T: Copy> Deferred<T> {
 
     /// Releases the oldest of each class.
     pub fn allow(&mut self, release: Release, inputs: &mut VecDeque<Input>) {
-        self.is_strained = release != Release::All;
         for class in 0..self.order.len() {
             let mut count = match release {
                 Release::None => 0,
@@ -109,6 +112,7 @@ impl<T: Copy> Deferred<T> {
             {
                 count -= usize::from(self.release(process, inputs));
             }
+            self.room[class] = count;
         }
     }
 }
@@ -174,5 +178,17 @@ mod tests {
             (writers, released) = (writers.end..writers.end + count, released + count);
         }
         assert_eq!(released, 2_000);
+    }
+
+    #[test]
+    fn the_few_that_a_turn_allows_wait_for_no_other_turn() {
+        let (mut deferred, mut inputs) = (Deferred::default(), VecDeque::new());
+        deferred.allow(Release::Few, &mut inputs);
+        for serial in 0..=FEW as u64 {
+            let call = Call { id: CallId(serial), request: write(), timeout: None };
+            let process = ProcessId(Id { birth: NodeId(1), serial });
+            deferred.push(|| (), process, Class::Program, call, &mut inputs);
+        }
+        assert_eq!((inputs.len(), deferred.is_empty()), (FEW, false));
     }
 }
