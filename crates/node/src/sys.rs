@@ -1,6 +1,7 @@
 //! The system calls that no safe wrapper among our dependencies offers. All `unsafe` is here.
 
 mod cache;
+mod datagrams;
 mod heap;
 mod last_datagrams;
 mod stack;
@@ -16,6 +17,9 @@ use rustix::process::Pid;
 use socket2::SockAddr;
 
 pub(crate) use self::cache::{prefetch, prefetch_bytes, prefetch_front};
+pub(crate) use self::datagrams::{
+    Received, receive_datagrams, send_datagrams, send_run, stamp_arrivals,
+};
 pub(crate) use self::heap::{keep_freed_memory, return_freed_memory, suit_heap_to};
 pub(crate) use self::last_datagrams::LastDatagrams;
 pub(crate) use self::stack::last_stack_of;
@@ -175,11 +179,6 @@ pub(crate) fn sort_datagrams_by_first_byte(socket: &impl AsRawFd) -> io::Result<
     set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, program)
 }
 
-/// The kernel would join datagrams of both kinds, and the sorting sees only the first.
-pub(crate) fn forbid_joined_datagrams(socket: &impl AsRawFd) -> io::Result<()> {
-    set_option(socket, libc::SOL_UDP, libc::UDP_GRO, 0)
-}
-
 fn set_option<T: Copy>(socket: &impl AsRawFd, level: i32, name: i32, value: T) -> io::Result<()> {
     let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
     // SAFETY: the pointer and the length describe `value`, which outlives the call.
@@ -262,78 +261,6 @@ pub fn discard_received(socket: &impl AsRawFd) -> io::Result<usize> {
     let count =
         unsafe { libc::recv(socket.as_raw_fd(), ptr::null_mut(), 1 << 30, libc::MSG_TRUNC) };
     usize::try_from(count).map_err(|_| io::Error::last_os_error())
-}
-
-/// Sends as many as it can in one call, and says how many. An error belongs to the first.
-pub(crate) fn send_datagrams<'a, const N: usize>(
-    socket: &impl AsRawFd,
-    datagrams: impl Iterator<Item = (&'a SockAddr, &'a [u8])>,
-) -> io::Result<usize> {
-    let mut vectors = [vector(ptr::null_mut(), 0); N];
-    let mut headers = vectors.each_mut().map(header);
-    let mut count = 0;
-    for ((header, vector_), (address, bytes)) in headers.iter_mut().zip(&mut vectors).zip(datagrams)
-    {
-        *vector_ = vector(bytes.as_ptr().cast_mut(), bytes.len());
-        header.msg_hdr.msg_iov = vector_;
-        header.msg_hdr.msg_name = address.as_ptr().cast_mut().cast();
-        header.msg_hdr.msg_namelen = address.len();
-        count += 1;
-    }
-    // SAFETY: the headers point into `vectors` and `datagrams`, which outlive the call, and which
-    // the kernel only reads.
-    check(unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), count, 0) })
-}
-
-/// Has the kernel note when each datagram arrives.
-pub(crate) fn stamp_arrivals(socket: &impl AsRawFd) -> io::Result<()> {
-    let (on, socket): (libc::c_int, _) = (1, socket.as_raw_fd());
-    let (value, length) = ((&raw const on).cast(), size_of_val(&on) as _);
-    // SAFETY: the value outlives the call, and has that length.
-    check(unsafe {
-        libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, value, length)
-    })
-    .map(drop)
-}
-
-/// Fills as many buffers as there are datagrams waiting, in one call, notes their lengths and their
-/// stamps, and says how many. Longer ones are cut short.
-pub(crate) fn receive_datagrams<const BYTES: usize, const N: usize>(
-    socket: &impl AsRawFd,
-    buffers: &mut [[u8; BYTES]; N],
-    arrivals: &mut [(usize, Option<Duration>); N],
-) -> io::Result<usize> {
-    #[repr(C)]
-    struct Stamp(libc::cmsghdr, libc::timespec);
-    // SAFETY: both parts hold only integers.
-    let mut stamps: [Stamp; N] = unsafe { zeroed() };
-    let mut vectors = buffers.each_mut().map(|bytes| vector(bytes.as_mut_ptr(), BYTES));
-    let mut headers = vectors.each_mut().map(header);
-    for (header, stamp) in headers.iter_mut().zip(&mut stamps) {
-        header.msg_hdr.msg_control = ptr::from_mut(stamp).cast();
-        header.msg_hdr.msg_controllen = size_of::<Stamp>() as _;
-    }
-    // SAFETY: the headers point into `stamps` and `vectors`, and those into `buffers`; all outlive the call.
-    let count = check(unsafe {
-        libc::recvmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), N as _, 0, ptr::null_mut())
-    })?;
-    for ((arrival, header), Stamp(kind, at)) in arrivals.iter_mut().zip(headers).zip(stamps) {
-        let stamp = || Duration::new(at.tv_sec as u64, at.tv_nsec as u32);
-        *arrival = (header.msg_len as usize, (kind.cmsg_type == libc::SCM_TIMESTAMPNS).then(stamp));
-    }
-    Ok(count)
-}
-
-fn vector(start: *mut u8, length: usize) -> libc::iovec {
-    libc::iovec { iov_base: start.cast(), iov_len: length }
-}
-
-fn header(vector: &mut libc::iovec) -> libc::mmsghdr {
-    // SAFETY: `mmsghdr` holds only integers and pointers, which may be null.
-    let mut header: libc::mmsghdr = unsafe { zeroed() };
-    header.msg_hdr.msg_iov = vector;
-    header.msg_hdr.msg_iovlen = 1;
-    header
 }
 
 fn check(result: libc::c_int) -> io::Result<usize> {

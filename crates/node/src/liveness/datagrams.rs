@@ -3,7 +3,7 @@
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery};
 use socket2::{Domain, SockAddr, SockRef, Socket, Type};
@@ -97,14 +97,15 @@ impl Buffers {
         &mut self,
         socket: &UdpSocket,
     ) -> impl Iterator<Item = (&[u8], Duration)> + use<'_> {
-        let mut arrivals = [(0, None); BATCH];
-        let count = sys::receive_datagrams(socket, &mut self.0, &mut arrivals).unwrap_or(0);
-        // The kernel stamps datagrams by the wall clock.
-        let date = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let arrivals = self.0.iter().zip(arrivals).take(count);
-        arrivals.map(move |(bytes, (length, at))| {
-            (&bytes[..length], date.saturating_sub(at.unwrap_or(date)))
-        })
+        let (mut arrivals, mut next) = ([(0, Duration::ZERO); BATCH], 0);
+        let buffers = self.0.each_mut().map(|bytes| &mut bytes[..]);
+        let take = |it: sys::Received| (arrivals[next], next) = ((it.bytes, it.age), next + 1);
+        let count = sys::receive_datagrams(socket, buffers, take).unwrap_or(0);
+        self.0
+            .iter()
+            .zip(arrivals)
+            .take(count)
+            .map(|(bytes, (length, age))| (&bytes[..length], age))
     }
 }
 
