@@ -13,4 +13,4 @@ To judge every hang-up so would have delayed each end under TLS by 0.2 s, and mi
 
 **Cost.** An `fstat` at each close of a socket while a stream is detached, and 0.2 s before the end after `os.close` or a file's close.
 
-**A regression, which is open.** An independent test closed `os.fdopen(stream.detach())` in another thread after `sys.exit(main())`, and no end came while the process lived. The judgement looks at the thread that detached, and not at the one that closed. The same holds while the detaching function is in any `except`. And a child of `multiprocessing` that succeeded within 0.2 s of the close lost its stream, as `_close_dropped` does not settle detached descriptors. The fix was kept, since the older bug passed half an output for whole.
+**A regression, which [has been fixed](bug-a-closed-detached-descriptor-hung-its-reader.md).** An independent test closed `os.fdopen(stream.detach())` in another thread after `sys.exit(main())`, and no end came while the process lived. The judgement looks at the thread that detached, and not at the one that closed. The same holds while the detaching function is in any `except`. And a child of `multiprocessing` that succeeded within 0.2 s of the close lost its stream, as `_close_dropped` does not settle detached descriptors. The fix was kept, since the older bug passed half an output for whole.

@@ -302,6 +302,9 @@ class Bridge(Proxy):
             self._save()
         if self._inner.fileno() >= 0 and self._is_lost() and self._may_reset():
             self._reset()
+        self.end_if_unused()
+
+    def end_if_unused(self) -> None:
         if not self.sharers and not self._is_over and not self._is_leaving and self._may_end():
             self._finish(Job(None, ()))
 

@@ -9,11 +9,12 @@ import fcntl
 import functools
 import os
 import signal
+import socket
 import stat
 import struct
 import subprocess
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from . import _endings
@@ -27,8 +28,8 @@ _PIDFD_GET_INFO, _PIDFD_INFO_EXIT = 0xC040FF0B, 8
 
 #: How a shell reports that a signal has killed a command.
 _SIGNALLED = range(128 + 1, 128 + signal.NSIG)
-#: Where `Popen._execute_child` has `pass_fds`, and the child's standard output.
-_PASSED, _OUTPUT = 4, 13
+#: Where `Popen._execute_child` has `preexec_fn`, `pass_fds`, and the child's standard output.
+_PRELUDE, _PASSED, _OUTPUT = 2, 4, 13
 
 #: Those in which a stream has a `fileno()`.
 _sessions = weakref.WeakSet()
@@ -44,15 +45,15 @@ def watch(session):
     @functools.wraps(start)
     def execute_child(process, *arguments):
         # The program may have given an iterator, which can be gone through only once.
-        passed = tuple(arguments[_PASSED] or ())
-        child = None
-        if sockets := _sockets([arguments[_OUTPUT], *passed]):
-            child = Child(process)
+        arguments = list(arguments)
+        arguments[_PASSED] = passed = tuple(arguments[_PASSED] or ())
+        if not (sockets := _sockets([arguments[_OUTPUT], *passed])):
+            return start(process, *arguments)
+        child = Child(process)
+        with child.starting(arguments[_PRELUDE]) as arguments[_PRELUDE]:
             for it in _sessions.copy():
                 it.tell_of_child(child, sockets)
-        start(process, *arguments[:_PASSED], passed, *arguments[_PASSED + 1 :])
-        if child:
-            child.on_started()
+            start(process, *arguments)
 
     if getattr(start, "__code__", None) is not execute_child.__code__:
         subprocess.Popen._execute_child = execute_child
@@ -69,15 +70,39 @@ def _sockets(descriptors):
 
 class Child:
     _pidfd: int | None = None
+    _is_starting = True
 
     def __init__(self, process: subprocess.Popen) -> None:
         self.process = process
         #: Asyncio reaps its children on another thread, and tells their `Popen` only when its loop runs.
         self._is_asyncios = _endings.is_starting_a_child_of_asyncio()
 
-    def on_started(self) -> None:
-        with contextlib.suppress(OSError, AttributeError):
-            self._pidfd = os.pidfd_open(self.process.pid)
+    @contextlib.contextmanager
+    def starting(self, prelude: Callable[[], object] | None) -> Iterator[Callable[[], object] | None]:
+        """Gets its pidfd. Yields what the child is to run before its `exec`, in place of the program's `prelude`."""
+
+        def introduce_itself() -> None:
+            with contextlib.suppress(OSError, AttributeError):
+                socket.send_fds(theirs, [b"\0"], [os.pidfd_open(os.getpid())])
+            if prelude:
+                prelude()
+
+        try:
+            if not _are_children_ignored():
+                yield prelude
+                with contextlib.suppress(OSError, AttributeError):
+                    self._pidfd = os.pidfd_open(self.process.pid)
+                return
+            # It leaves no zombie, and may be gone with its status before its parent runs again.
+            ours, theirs = socket.socketpair()
+            with ours, theirs:
+                yield introduce_itself
+                ours.setblocking(False)
+                with contextlib.suppress(OSError, ValueError):
+                    [self._pidfd] = socket.recv_fds(ours, 1, 1)[1]
+                    os.set_inheritable(self._pidfd, False)
+        finally:
+            self._is_starting = False
 
     def __del__(self, close: Callable[[int], None] = os.close) -> None:
         if self._pidfd is not None:
@@ -93,6 +118,8 @@ class Child:
     def status(self) -> int | None:
         """As `Popen.returncode`, or `_UNKNOWN`. `None` while it may yet become known."""
         process = self.process
+        if self._is_starting:
+            return None
         if process.pid is None:
             return 0
         if process.returncode is None:
@@ -100,7 +127,7 @@ class Child:
                 if not (ended := os.waitid(os.P_PID, process.pid, _LOOK)):
                     return None
                 return ended.si_status if ended.si_code == os.CLD_EXITED else -ended.si_status
-        if (status := self._kept_status()) is not None:
+        if (status := self._kept_status()) != _UNKNOWN:
             return status
         # A `Popen` that finds its child gone makes up a status of zero.
         if _are_children_ignored() or self._is_reaped_by_hand():
@@ -117,12 +144,12 @@ class Child:
         return not process._waitpid_lock.locked() and process.returncode is None
 
     def _kept_status(self) -> int | None:
-        """From Linux 6.15 on, a pidfd has it after the child was reaped."""
+        """From Linux 6.15 on, a pidfd has it after the child was reaped. That is a moment after `waitid` has lost sight of it."""
         if self._pidfd is not None:
             with contextlib.suppress(OSError):
                 known, status = _INFO.unpack(fcntl.ioctl(self._pidfd, _PIDFD_GET_INFO, _INFO.pack(_PIDFD_INFO_EXIT, 0)))
                 return os.waitstatus_to_exitcode(status) if known & _PIDFD_INFO_EXIT else None
-        return None
+        return _UNKNOWN
 
 
 def _are_children_ignored() -> bool:

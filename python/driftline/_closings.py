@@ -20,20 +20,25 @@ _detached: "weakref.WeakValueDictionary[tuple[int, int], Detached]" = weakref.We
 class Detached:
     """A descriptor that the program has taken out of its stream, as `ssl` does.
 
-    A socket's `close` is judged as a stream's is. Any other hang-up may be an exception's doing, as a drop may.
+    A socket's `close` is judged as a stream's is. Any other hang-up may be an exception's doing, so it is judged
+    a moment later, when that would have shown.
     """
 
-    def __init__(self, descriptor: int, born_in: tuple | None) -> None:
-        self._drop = _endings.detachment(born_in)
+    def __init__(self, descriptor: int) -> None:
+        #: The number that the program is given.
+        self.descriptor = descriptor
+        self._detachment, self._born_in = _endings.Detachment(), _endings.handled()
         self._work = _endings.work_in_hand()
         self._is_closed = self._is_lost = False
+        #: A `SystemExit` of the main thread's could have closed it, and then only the status tells how it has fared.
+        self._awaits_status = self._detachment.is_main
         self._hung_up_at: float | None = None
         _detached[_inode(descriptor)] = self
         _watch_sockets()
 
     def on_close(self) -> None:
         """On the thread that is about to close it."""
-        self._is_lost |= _endings.is_leaving_a_with(self._drop.born_in)
+        self._is_lost |= _endings.is_leaving_a_with(self._born_in)
         self._is_closed |= not _endings.is_finalizing()
 
     def has_failed(self, is_leaving: bool) -> bool | None:
@@ -45,7 +50,36 @@ class Detached:
         self._hung_up_at = self._hung_up_at or time.monotonic()
         if time.monotonic() < self._hung_up_at + _endings.DROP_SECONDS:
             return None
-        return False if _endings.has_gone_on(self._drop) else None
+        is_in_progress = self._detachment.is_in_progress()
+        if self._detachment.has_failed():
+            return True
+        return None if is_in_progress or (self._awaits_status and _endings.has_main_raised()) else False
+
+    def on_main_raised(self) -> None:
+        self._awaits_status &= not self._is_open() and not self._detachment.precedes_the_exit()
+
+    def on_success(self) -> None:
+        if not self._is_closed and not self._is_open():
+            self._is_lost |= self._work.has_failed or self._detachment.has_failed()
+            self._is_closed = True
+
+    def _is_open(self) -> bool:
+        with contextlib.suppress(OSError):
+            return _detached.get(_inode(self.descriptor)) is self
+        return False
+
+
+def on_main_raised() -> None:
+    """Other threads may put the exit off for ever, so what the main thread's end has not closed does not wait for it."""
+    if _endings.has_left_a_thread():
+        for it in list(_detached.values()):
+            it.on_main_raised()
+
+
+def on_success() -> None:
+    """The process has done its work, and may end before a hang-up has been judged."""
+    for it in list(_detached.values()):
+        it.on_success()
 
 
 def _inode(descriptor: int) -> tuple[int, int]:

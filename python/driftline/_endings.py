@@ -134,11 +134,70 @@ def drop(born_in, is_lost=False):
     return Drop(thread, fate, is_main, time.monotonic(), sites, handled(), born_in, is_lost)
 
 
-def detachment(born_in: tuple | None) -> Drop:
-    """Stands for the drop of a descriptor that is being detached, which may come at any later line of the caller."""
-    taker = next((it for it in _frames() if it.f_globals.get("__package__") != __package__ and _place(it)[0] != "ssl"), None)
-    now = drop(born_in)
-    return now._replace(sites=now.sites | {(taker and taker.f_code, None)}, born_in=handled())
+class Detachment:
+    """Where a descriptor was taken out of its stream. A file that is made of it is closed in C, with no word to us.
+
+    An exception closes such a file in two ways: by leaving its `with`, or by dropping it in the line that made it.
+    """
+
+    def __init__(self) -> None:
+        self._thread, self._fate, self._during = threading.get_ident(), this_thread.fate, handled()
+        self.is_main = self._thread == threading.main_thread().ident
+        frames = [it for it in _frames() if it.f_globals.get("__package__") != __package__ and _place(it)[0] != "ssl"]
+        self._codes = {it.f_code for it in frames}
+        self._site = frames and (frames[0].f_code, frames[0].f_lineno)
+        self._outermost_at = frames and frames[-1].f_lasti
+
+    def is_in_progress(self) -> bool:
+        """Whether its thread is still in that line, where it may have lost the processor as it drops the file."""
+        top = sys._current_frames().get(self._thread)
+        return bool(top) and (top.f_code, top.f_lineno) == self._site
+
+    def has_failed(self) -> bool:
+        """For another thread. It runs on meanwhile, so the signs are looked for in the order in which they show."""
+        error = _handled_by(self._thread)
+        running = {it for it, _ in traceback.walk_stack(top)} if (top := sys._current_frames().get(self._thread)) else ()
+        for entry in _trail(error, self._during):
+            frame, code = entry.tb_frame, entry.tb_frame.f_code
+            if code in self._codes:
+                still_in = _with_blocks(code, frame.f_lasti) if frame in running else set()
+                if (code, entry.tb_lineno) == self._site or _with_blocks(code, entry.tb_lasti) - still_in:
+                    return True
+        return self._fate.has_failed or (self.is_main and has_crashed())
+
+    def precedes_the_exit(self) -> bool:
+        """At the main thread's end: whether the call that made it had returned by then, as in `sys.exit(main())`."""
+        at = _main_frame.f_lasti
+        is_passed_on = _instruction(_main_frame) == _RERAISE or _with_blocks(_main_frame.f_code, at)
+        return at != self._outermost_at and not is_passed_on
+
+
+def _with_blocks(code, offset):
+    """The handlers of the `with` blocks round an instruction."""
+    if sys.version_info < (3, 11):
+        return {it.argval for it in dis.get_instructions(code) if it.opname == "SETUP_WITH" and it.offset < offset < it.argval}
+    entries, handlers = dis.Bytecode(code).exception_entries, set()
+    while (offset := next((it.target for it in entries if it.start <= offset < it.end), None)) not in (None, *handlers):
+        handlers.add(offset)
+    # Each handler begins with `PUSH_EXC_INFO`.
+    return {it for it in handlers if code.co_code[it + 2] == _WITH_EXCEPT_START}
+
+
+def _trail(error, earlier):
+    """The entries of its traceback, and of those of the exceptions that led to it since the `earlier` one."""
+    for _ in range(_CONTEXTS_MAX):
+        if error is None or _identify(error) == earlier:
+            break
+        entry = error.__traceback__
+        while entry:
+            yield entry
+            entry = entry.tb_next
+        error = error.__context__
+
+
+def _handled_by(thread):
+    error = sys._current_exceptions().get(thread)
+    return error[1] if isinstance(error, tuple) else error
 
 
 def is_in_the_pump() -> bool:
@@ -318,8 +377,8 @@ def watch_threads():
         threading.excepthook = hook
 
 
-def watch_children(on_success):
-    """A forked child of `multiprocessing` ends by `os._exit`, and keeps its status in a local variable."""
+def watch_main_ending(on_raised, on_success):
+    """`on_success` is for a forked child of `multiprocessing`, which ends by `os._exit` and has its status in a variable."""
 
     def on_main_ended():
         global _failed_pid
@@ -329,6 +388,8 @@ def watch_children(on_success):
                     return on_success()
                 _failed_pid = os.getpid()
                 return
+        if has_main_raised():
+            on_raised()
 
     # Nothing can be registered once the main thread has ended.
     with contextlib.suppress(RuntimeError, AttributeError):
@@ -397,8 +458,7 @@ def has_gone_on(drop):
     # It may have lost the processor in the finalizer itself, where no exception shows.
     frame = sys._current_frames().get(drop.thread)
     is_dropping = frame and frame.f_globals.get("__package__") == __package__ and frame.f_code.co_name != "_wait"
-    error = sys._current_exceptions().get(drop.thread)
-    error = error[1] if isinstance(error, tuple) else error
+    error = _handled_by(drop.thread)
     is_calm = not is_dropping and not drop.may_be_due_to(error) and not drop.fate.has_failed
     return is_calm and not _is_collecting() and not (drop.is_main and has_main_raised())
 

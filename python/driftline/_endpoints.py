@@ -389,7 +389,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
 
     def detach(self):
         """Gives `fileno()` to the caller. The stream ends when that descriptor is closed."""
-        detached = _closings.Detached(self.fileno(), self._born_in)
+        detached = _closings.Detached(self.fileno())
         self.flush()
         _, (descriptor,), _ = self._session.run("detach", self._number(), self._sharer, detached)
         self._descriptor = None

@@ -215,7 +215,8 @@ class Link:
         bridge.detached.append(detached)
         outer = bridge.outer.dup() if bridge.sharers - {sharer} else bridge.outer
         bridge.sharers.discard(sharer)
-        job.finish(Reply(Kind.DONE, (outer.detach(),)))
+        detached.descriptor = outer.detach()
+        job.finish(Reply(Kind.DONE, (detached.descriptor,)))
         bridge.stir()
 
     def do_leave(self, job, endpoints):
@@ -229,6 +230,9 @@ class Link:
         job.finish(Reply(Kind.DONE, tuple(self.books.lanes)))
 
     def do_list_ending(self, job):
+        for lane in list(self.books.lanes.values()):
+            if isinstance(lane.proxy, Bridge):
+                lane.proxy.end_if_unused()
         job.finish(Reply(Kind.DONE, tuple(it for it, lane in self.books.lanes.items() if lane.is_ending)))
 
     def do_settle(self, job, descriptor):

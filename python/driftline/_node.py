@@ -8,7 +8,7 @@ import io
 import os
 import socket
 
-from . import _endings, _epilogue, _wire
+from . import _closings, _endings, _epilogue, _wire
 from ._endpoints import Endpoint, Listener, Stream, _View
 from ._errors import Cause, failure
 from ._session import Session
@@ -269,10 +269,11 @@ class _Leaver:
 
 
 def _close_dropped():
+    _closings.on_success()
     for node in list(_connected):
         node._session.close_dropped()
 
 
 atexit.register(setattr, _Leaver(), "is_due", True)
 os.register_at_fork(after_in_child=_connected.clear)
-_endings.watch_children(_close_dropped)
+_endings.watch_main_ending(_closings.on_main_raised, _close_dropped)

@@ -243,6 +243,40 @@ CLEAN = {
     "a detached file's with": "with open(out().detach(), 'wb') as f: f.write(b'all')\nlinger()",
     "a detached file's with, and the end": "with open(out().detach(), 'wb') as f: f.write(b'all')",
     "a detached file in a pool's job": "in_a_pool(lambda: open(out().detach(), 'wb').write(b'all')); linger()",
+    "a detached file that a thread closes after sys.exit(0)": """
+        def work(f):
+            threading.main_thread().join(); f.write(b'all'); f.close(); linger()
+        def main(): threading.Thread(target=work, args=[os.fdopen(out().detach(), 'wb')]).start(); sys.exit(0)
+        main()""",
+    "a detached file's with, and sys.exit(main()) while a thread runs on": """
+        def main():
+            threading.Thread(target=linger).start()
+            with open(out().detach(), 'wb') as f: f.write(b'all')
+        sys.exit(main())""",
+    "a detached file's with, and then a handler": """
+        def work():
+            with open(out().detach(), 'wb') as f: f.write(b'all')
+            with threading.Lock():
+                try: queue.Queue().get_nowait()
+                except queue.Empty: linger()
+        work()""",
+    "a detached file's close in a handler": """
+        f = os.fdopen(out().detach(), 'wb')
+        try: 1 / 0
+        except ZeroDivisionError: f.write(b'all'); f.close(); linger()""",
+    "a detached file in a child of multiprocessing": """
+        def work():
+            with open(out().detach(), 'wb') as f: f.write(b'all')
+        in_a_child(work); linger()""",
+    "a child that is gone at once, while SIGCHLD is ignored": """
+        signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+        start = subprocess.Popen._execute_child
+        def slowly(process, *arguments):
+            start(process, *arguments)
+            with contextlib.suppress(ChildProcessError): os.wait()
+        subprocess.Popen._execute_child = slowly
+        with out() as s: subprocess.run(['printf', 'all'], stdout=s)
+        linger()""",
     "a close after a wait by hand": """
         s = out(); child = subprocess.Popen('printf all', shell=True, stdout=s); os.wait(); s.close(); linger()""",
     "a fork that leaves the stream alone": "s = out(); s.write(b'all'); in_a_fork(os.getpid); s.close()",
@@ -334,6 +368,33 @@ LOST = {
         def work():
             with open(out().detach(), 'wb') as f: f.write(b'half'); 1 / 0
         in_a_thread(work); linger()""",
+    "a detached file's with, and a handler that waits": """
+        try:
+            with open(out().detach(), 'wb') as f:
+                f.write(b'half'); 1 / 0
+        except ZeroDivisionError: linger()""",
+    "a detached file's with in a function, and a handler that waits": """
+        def wrapped(): return open(out().detach(), 'wb')
+        def work():
+            with wrapped() as f:
+                f.write(b'half'); 1 / 0
+        try: work()
+        except ZeroDivisionError: linger()""",
+    "a detached temporary, and a handler that waits": """
+        try: open(out().detach(), 'wb').writelines(failing(b'half'))
+        except RuntimeError: linger()""",
+    "a detached file's with, and a crash while a thread runs on": """
+        threading.Thread(target=linger).start()
+        with open(out().detach(), 'wb') as f: f.write(b'half'); 1 / 0""",
+    "sys.exit(1) in a detached file's with, while a thread runs on": """
+        def main():
+            threading.Timer(0.6, os.getpid).start()
+            with open(out().detach(), 'wb') as f: f.write(b'half'); sys.exit(1)
+        sys.exit(main())""",
+    "a detached file's with in a child of multiprocessing": """
+        def work():
+            with open(half().detach(), 'wb'): 1 / 0
+        in_a_child(work); linger()""",
     "a killed child of asyncio, whose loop is busy": """
         async def main():
             with out() as s: await asyncio.create_subprocess_shell('printf half; sleep 0.2; kill -9 $$', stdout=s)
@@ -625,6 +686,21 @@ class Endings(unittest.TestCase):
     def test_a_caught_exception_that_has_closed_a_file_on_a_detached_descriptor_loses_its_stream(self) -> None:
         program = "with contextlib.suppress(Exception), open(half().detach(), 'wb'): 1 / 0\nlinger()"
         self.assertEqual(self.outcome(self.id(), program), (b"half", driftline.WriterLost))
+
+    @unittest.expectedFailure
+    def test_a_detached_file_that_is_closed_just_before_sys_exit_ends_while_a_thread_runs_on(self) -> None:
+        program = """
+            def main():
+                threading.Thread(target=linger).start()
+                with open(out().detach(), 'wb') as f: f.write(b'all')
+                sys.exit(0)
+            main()"""
+        # On a busy machine the end can be judged before the exit, but not every time.
+        for _ in range(10):
+            with self.node.open(self.id()) as source, self.start(program, self.id()):
+                self.assertEqual(source.recv(3), b"all")
+                source.settimeout(2)
+                self.assertEqual(source.recv(1), b"")
 
     @unittest.expectedFailure
     def test_fileno_takes_no_connection_from_other_sharers(self):
