@@ -303,6 +303,7 @@ class _MovableSession(Session):
 
         def record(reply):
             entry[1] = reply
+            self._stdio.end_stretch()
             self._journal_bytes += 256 + len(reply.data)
             return shape(reply)
 
@@ -327,6 +328,7 @@ class _MovableSession(Session):
         # A target would run the whole step in search of this call, and with it all that must happen only once.
         if not problem and _is_in_a_handler():
             problem = _CUT_IN
+        self._stdio.end_stretch()
         # The target would never hear of an endpoint that the collector has yet to find.
         gc.collect()
         problem = problem or _unfinished_archive() or _flush_files() or self._stdio.obstacle()

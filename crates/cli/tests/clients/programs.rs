@@ -21,6 +21,7 @@ pub fn run(role: &str) -> io::Result<()> {
         "latecomer" => driftline_client::run::<Latecomer>(),
         "settler" => driftline_client::run::<Settler>(),
         "parrot" => driftline_client::run::<crate::stdio::Parrot>(),
+        "tokio parrot" => crate::stdio::tokio_parrot(),
         "forgetful" => forgetful(),
         "preoccupied" => preoccupied(),
         "by name" => {

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::ops::ControlFlow;
 use std::process::{Command, Stdio};
 
-use driftline_client::{Framing, Movable, Node, Stream};
+use driftline_client::{Framing, Movable, Node, Stream, asynchronous};
 use serde::{Deserialize, Serialize};
 
 use crate::python::python;
@@ -14,7 +14,9 @@ crate::tests! {
     a_program_that_reads_its_stdin_stays,
     one_that_reads_it_only_after_a_move_gets_no_false_end,
     a_python_program_that_prints_its_results_stays,
-    known_issue_so_does_a_rust_program,
+    so_does_a_rust_program,
+    so_does_one_on_tokio,
+    one_that_logs_to_stderr_moves_though_others_write_to_its_stdout,
     known_issue_a_result_that_is_printed_only_after_a_move_reaches_the_caller,
 }
 
@@ -42,7 +44,7 @@ impl Movable for Parrot {
     fn apply(&mut self, is_to_write: bool) -> ControlFlow<()> {
         self.answer.clear();
         if is_to_write {
-            println!("a result");
+            write_a_line();
             self.answer = "written".into();
             return ControlFlow::Continue(());
         }
@@ -52,6 +54,38 @@ impl Movable for Parrot {
             Err(_) => self.answer = "failed".into(),
         }
         ControlFlow::Continue(())
+    }
+}
+
+fn write_a_line() {
+    match std::env::var("WAY").as_deref() {
+        Ok("stderr") => eprintln!("a log"),
+        Ok("child") => assert!(Command::new("echo").arg("a result").status().unwrap().success()),
+        _ => println!("a result"),
+    }
+}
+
+/// As `Parrot`, for requests to write.
+#[tokio::main(flavor = "current_thread")]
+pub async fn tokio_parrot() -> io::Result<()> {
+    async fn work(peer: &asynchronous::Stream) -> io::Result<()> {
+        while peer.receive(1).await?.is_some() {
+            write_a_line();
+            peer.write_ahead("written").await?;
+        }
+        Ok(())
+    }
+    let (node, mut peer) = asynchronous::Node::connect_movable().await?;
+    if peer.is_none() {
+        println!("ready");
+        peer.insert(node.connect_to("parrot", None).await?).send("ready").await?;
+    }
+    let peer = peer.unwrap();
+    loop {
+        tokio::select! {
+            done = work(&peer) => return done,
+            request = node.move_requested() => request.hand_over(&peer),
+        }
     }
 }
 
@@ -111,16 +145,40 @@ fn prints_and_stays(parrot: Command) {
     assert_eq!(scene.ask("w"), "written");
 }
 
+fn writing_by(way: &str, mut parrot: Command) -> Command {
+    parrot.env("WAY", way);
+    parrot
+}
+
 fn a_python_program_that_prints_its_results_stays() {
-    for is_unbuffered in ["", "1"] {
-        let mut parrot = python("tests/parrot.py");
+    for (way, is_unbuffered) in [("print", ""), ("print", "1"), ("os.write", ""), ("child", "")] {
+        let mut parrot = writing_by(way, python("tests/parrot.py"));
         parrot.env("PYTHONUNBUFFERED", is_unbuffered);
         prints_and_stays(parrot);
     }
 }
 
-fn known_issue_so_does_a_rust_program() {
-    should_panic("it has left its stdout", || prints_and_stays(role("parrot")));
+fn so_does_a_rust_program() {
+    ["print", "child"]
+        .into_iter()
+        .for_each(|way| prints_and_stays(writing_by(way, role("parrot"))));
+}
+
+fn so_does_one_on_tokio() {
+    prints_and_stays(role("tokio parrot"));
+}
+
+/// One on tokio has no steps that would set its own writes apart from theirs, so it makes none here.
+fn one_that_logs_to_stderr_moves_though_others_write_to_its_stdout() {
+    let [rust, python] = parrots();
+    for (parrot, logs) in [(rust, true), (python, true), (role("tokio parrot"), false)] {
+        let scene = Scene::start(writing_by("stderr", parrot), Stdio::null(), "");
+        let ask = || assert!(!logs || scene.ask("w") == "written");
+        ask();
+        std::fs::write(format!("/proc/{}/fd/1", scene.first.0.id()), "another's\n").unwrap();
+        ask();
+        scene.rig.move_around(&scene.id, 1);
+    }
 }
 
 fn known_issue_a_result_that_is_printed_only_after_a_move_reaches_the_caller() {

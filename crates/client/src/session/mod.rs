@@ -10,6 +10,7 @@ mod input;
 mod journal;
 mod link;
 mod moving;
+mod output;
 mod pump;
 mod surroundings;
 

@@ -18,7 +18,7 @@ use super::books::Books;
 use super::journal::{Journal, Turn};
 use super::link::{Stage, State};
 use super::surroundings::Surroundings;
-use super::{Mode, Session, input};
+use super::{Mode, Session, input, output};
 use crate::{Error, Result};
 
 /// An error is the reason for refusing the move.
@@ -94,6 +94,7 @@ impl Session {
 
     pub fn on_step_ended(&self) -> Result<()> {
         IS_IN_STEP.set(false);
+        output::watch(&self.mode);
         self.release_dropped();
         if self.is_arriving() { Err(self.refuse(DIVERGED)) } else { self.link.lock().books.check() }
     }
@@ -101,6 +102,7 @@ impl Session {
     pub fn between_steps(&self) {
         SURROUNDINGS.set(Surroundings::current());
         input::watch();
+        output::watch(&self.mode);
         let inherited = self.inherited.load(Ordering::Relaxed);
         self.link.lock().journal.iter_mut().for_each(|journal| journal.begin_step(inherited));
         self.heed_move();
@@ -185,6 +187,9 @@ impl Session {
 
     /// Under tokio. This task is the one to answer, and has `change` more futures of `move_requested`.
     pub fn count_listeners(&self, change: isize) {
+        if change > 0 {
+            output::watch(&self.mode);
+        }
         let mover = &mut self.link.lock().mover;
         mover.listeners = mover.listeners.saturating_add_signed(change);
         if change >= 0 {
@@ -229,7 +234,7 @@ impl Session {
             } else if state.books.has_callers() {
                 return Err("one of its tasks is still waiting in a call".into());
             }
-            input::check()?;
+            input::check().and(output::check())?;
             let ours = postcard::to_stdvec(&(&state.books, Surroundings::current()))
                 .map_err(|error| error.to_string())?;
             within([ours.into(), program], bytes_max)
@@ -244,7 +249,7 @@ impl Session {
         let state = self.link.lock();
         let journal = state.journal.as_ref().ok_or("it is not movable")?;
         journal.check_size()?;
-        input::check()?;
+        input::check().and(output::check())?;
         let ours = postcard::to_stdvec(&(
             &state.books,
             journal,
