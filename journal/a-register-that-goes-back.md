@@ -41,3 +41,4 @@ and in `services::register`: `and_in_one_whose_disks_all_come_back_from_a_backup
 
 - **A removal after a restore was undone,** 2 of 2, where 0.2.0 held. A copy that was recruited after the backup had a mark that the restored history lacked, though that history had the service. So it took the later removal for a loss. A leader now passes its own, earlier mark on to its recruits. Only the finder's script tests that.
 - **A backup from before protocol 51 still opens unasked,** and takes the cluster back to 50, as no witness is heard there. That is open: `ledger::tests::so_does_it_close_a_backup_from_before_protocol_51`. The likely cure is that a node with a mark proves the protocol, but a member that speaks 50 drops the mark from the command that it orders.
+  It [has since been fixed](bug-a-backup-from-protocol-50-opened-unasked.md) in that way.

@@ -79,6 +79,11 @@ impl Channel {
         self.standing.is_with(name)
     }
 
+    /// Its end is then a reset, which the other side can tell from the close at this process's end.
+    pub fn reset_when_dropped(&self) {
+        self.stream.get_ref().0.set_zero_linger().ok();
+    }
+
     /// For a protocol in which nothing more has been sent yet, in either direction.
     pub fn into_stream(self) -> TlsStream<TcpStream> {
         self.stream

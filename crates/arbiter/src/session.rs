@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
+use driftline_codec::New;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -87,6 +88,13 @@ pub async fn serve_node(
                 if service.ledger().is_impostor(&entry) {
                     let reason = format!("`{}` claims the id of another node", entry.name);
                     return Err(io::Error::new(ErrorKind::PermissionDenied, reason));
+                }
+                // A node that lives resets a connection that it leaves.
+                if message.as_ref().is_err_and(|it| it.kind() == ErrorKind::UnexpectedEof)
+                    && !entry.grace().is_zero()
+                    && let Some(new) = New::if_known_to(driftline_codec::Version::spoken())
+                {
+                    timeout(SILENCE_MAX, service.commit(Command::Ended(new, entry.id))).await?;
                 }
                 match command(&entry, message?) {
                     word @ (Command::DeclareDead(_) | Command::RaiseProtocol(_)) => service.submit(word, &reply_to_nobody),

@@ -32,6 +32,13 @@ pub struct Entry {
     pub give_up: std::time::Duration,
 }
 
+impl Entry {
+    /// How much longer than by default it keeps its streams while it is silent.
+    pub fn grace(&self) -> std::time::Duration {
+        self.give_up.saturating_sub(driftline_core::Limits::GIVE_UP_DEFAULT)
+    }
+}
+
 /// Some of the nodes whose leases have run out, and that are not back, replaced or declared dead, with their names.
 pub type Missing = Vec<(NodeId, String)>;
 

@@ -50,9 +50,17 @@ impl Choice {
         }
     }
 
+    /// A witness has seen the register under a protocol that has witnesses. So a file that says otherwise is an old one.
+    pub fn heed_witnesses(&mut self, roster: &Roster, store: &Store) {
+        if store.has_witnesses() && roster.all_read(FIRST_WITH_WITNESSES) {
+            self.version = self.version.max(Some(FIRST_WITH_WITNESSES));
+        }
+    }
+
     /// Due after each batch.
     pub fn remember(&mut self, roster: &Roster, store: &mut Store) {
         self.recall(roster, store);
+        self.heed_witnesses(roster, store);
         self.version.inspect(|&it| store.keep(key(), &[it]));
     }
 

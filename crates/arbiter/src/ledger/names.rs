@@ -81,6 +81,14 @@ impl Names {
         }
     }
 
+    /// Those who would join are sent to this keeper only where there is no other.
+    pub fn pass_over(&mut self, node: NodeId) {
+        for name in self.kept.get(&node).into_iter().flatten() {
+            let bound = self.bound.get_mut(name).expect("a kept name is bound");
+            bound.keepers.sort_by_key(|&keeper| keeper != node);
+        }
+    }
+
     /// Says whether there is room for it.
     fn count_new(&mut self, name: &str, is_reclaimed: bool) -> bool {
         if self.bound.len() >= NAMES_MAX {

@@ -48,8 +48,12 @@ impl Roster {
         self.leases.contains_key(&node)
     }
 
+    pub fn entry(&self, node: NodeId) -> Option<&Entry> {
+        self.leases.get(&node).map(|lease| &lease.entry)
+    }
+
     pub fn name_of(&self, node: NodeId) -> Option<&str> {
-        self.leases.get(&node).map(|lease| lease.entry.name.as_str())
+        self.entry(node).map(|entry| entry.name.as_str())
     }
 
     pub fn named(&self, name: &str) -> Option<NodeId> {
@@ -76,8 +80,7 @@ impl Roster {
 
     /// A node that was drained has no copy of any stream.
     pub fn on_expired(&mut self, node: NodeId) {
-        let entry = self.leases.get(&node).map(|lease| &lease.entry);
-        if let Some(entry) = entry.filter(|entry| entry.duty != Duty::Drained) {
+        if let Some(entry) = self.entry(node).filter(|entry| entry.duty != Duty::Drained) {
             self.missing.insert(entry.name.clone(), (node, entry.address));
         }
     }
@@ -122,6 +125,10 @@ impl Roster {
 
     pub fn missing_count(&self) -> usize {
         self.missing.len()
+    }
+
+    pub fn all_missing(&self) -> impl Iterator<Item = NodeId> {
+        self.missing.values().map(|&(id, _)| id)
     }
 
     pub fn missing(&self) -> impl Iterator<Item = (NodeId, String)> {

@@ -133,6 +133,11 @@ impl Store {
         self.hear_witnesses(generation);
     }
 
+    /// Whether one has yet to be heard, or has contradicted the contents.
+    pub fn has_witnesses(&self) -> bool {
+        !self.witnesses.is_empty() || self.contradicted_by.is_some()
+    }
+
     pub fn forget_witnesses(&mut self) {
         (self.witnesses, self.contradicted_by) = Default::default();
     }

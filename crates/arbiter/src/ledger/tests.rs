@@ -349,29 +349,103 @@ fn a_node_that_has_seen_a_later_register_closes_this_one_until_it_is_reopened() 
     }
 }
 
-/// Expected to fail: the file takes the cluster back to protocol 50, in which no node is heard as a witness.
 #[test]
-#[should_panic(expected = "it has opened")]
 fn so_does_it_close_a_backup_from_before_protocol_51() {
     let mut ledger = follow(7, &Found::Nothing, None, true);
     let Found::Contents(mut backup) = save(&mut ledger) else { panic!() };
     backup.records.remove(&register::Generations::key());
     backup.records.get_mut(&Key::new(Table::Cluster, "protocol")).unwrap().value = vec![50];
-    let restored = follow(8, &Found::Contents(backup), ledger.mark(), true);
-    assert!(restored.store.refusal().is_some(), "it has opened");
+    let (backup, seen) = (Found::Contents(backup), ledger.mark());
+    let mut unwitnessed = follow(8, &backup, None, true);
+    assert_eq!((unwitnessed.store.refusal(), unwitnessed.protocol()), (None, Some(50)));
+    register_with(&mut unwitnessed, 2, 1, true, Some(Memory { register: seen, reclaimed: None }));
+
+    for mut restored in
+        [follow(8, &backup, seen, true), follow(8, &backup, seen, false), unwitnessed]
+    {
+        let file = save(&mut restored);
+        assert!(restored.store.refusal().is_some(), "it has opened");
+        assert!(follow(9, &file, seen, true).store.refusal().is_some());
+        operate(&mut restored, Operation::Reopen).unwrap();
+        save(&mut restored);
+        assert_eq!((restored.store.refusal(), restored.protocol()), (None, Some(51)));
+    }
 }
 
-/// Expected to fail: a lease is 10 s whatever the node's `give-up`.
-#[test]
-#[should_panic(expected = "its name is free")]
-fn a_node_keeps_its_names_for_as_long_as_its_streams() {
+/// Node 1 has a `give-up` of 30 s, and keeps a name.
+fn patient() -> Ledger {
     let mut ledger = first();
     register(&mut ledger, 1, 1, false);
     let entry = Entry { give_up: 30 * TICK, ..ledger.roster.entries().next().unwrap().clone() };
     ledger.roster.remove(entry.id);
     ledger.roster.insert(entry, driftline_codec::Version::newest().number());
     ask(&mut ledger, 1, 2, keep());
-    assert!(matches!(ledger.names.resolve("jobs"), Answer::Bound { .. }));
-    pass(&mut ledger, 20);
-    assert_ne!(ledger.names.resolve("jobs"), Answer::Unbound, "its name is free");
+    assert!(is_kept(&ledger));
+    ledger
+}
+
+fn is_kept(ledger: &Ledger) -> bool {
+    ledger.names.resolve("jobs") != Answer::Unbound
+}
+
+#[test]
+fn a_node_keeps_its_names_for_as_long_as_its_streams() {
+    let mut ledger = patient();
+    pass(&mut ledger, LEASE_TICKS + 26);
+    assert!(is_kept(&ledger) && ledger.node_count() == 0, "its name is free");
+
+    let mut back = ledger.clone();
+    register(&mut back, 1, 3, true);
+    pass(&mut back, 2);
+    assert!(is_kept(&back));
+    ask(&mut back, 1, 4, Query::Release { name: "jobs".to_owned(), binding: FIFO });
+    assert!(!is_kept(&back));
+
+    pass(&mut ledger, 1);
+    assert!(!is_kept(&ledger));
+}
+
+/// Expected to fail: a new generation holds the free names for one lease, whatever the `give-up`.
+#[test]
+#[should_panic(expected = "its name is free")]
+fn so_it_does_though_the_arbiter_restarts() {
+    let mut ledger = Ledger::new(8, &[MEMBER]);
+    ledger.apply(vec![Command::Restarted, Command::Found { seat: 0, found: save(&mut patient()) }]);
+    pass(&mut ledger, 2 * LEASE_TICKS);
+    assert_ne!(ask(&mut ledger, 2, 1, resolve()), Answer::Unbound, "its name is free");
+}
+
+#[test]
+fn but_not_once_it_is_known_to_be_dead() {
+    let ended =
+        || Command::Ended(New::if_known_to(driftline_codec::Version::newest()).unwrap(), NodeId(1));
+    let mut ledger = patient();
+    let mut early = ledger.clone();
+    early.obey(ended());
+    pass(&mut early, LEASE_TICKS + 1);
+    pass(&mut ledger, LEASE_TICKS + 1);
+    let [mut late, mut declared, mut replaced] = [(); 3].map(|()| ledger.clone());
+    late.obey(ended());
+    declared.obey(Command::DeclareDead(NodeId(1)));
+    register(&mut replaced, 2, 1, false);
+    assert_eq!(
+        [ledger, early, late, declared, replaced].map(|it| is_kept(&it)),
+        [true, false, false, false, false]
+    );
+}
+
+#[test]
+fn a_name_leads_to_such_a_node_only_if_no_other_keeps_it() {
+    let mut ledger = patient();
+    register(&mut ledger, 2, 1, false);
+    ask(&mut ledger, 2, 2, keep());
+    ask(&mut ledger, 1, 3, keep());
+    for _ in 0..=LEASE_TICKS {
+        ledger.obey(Command::Renew(NodeId(2)));
+        pass(&mut ledger, 1);
+    }
+    let led_to = |keeper| Answer::Bound { binding: FIFO, keeper: NodeId(keeper) };
+    assert_eq!(ask(&mut ledger, 2, 3, resolve()), led_to(2));
+    ask(&mut ledger, 2, 4, Query::Release { name: "jobs".to_owned(), binding: FIFO });
+    assert_eq!(ask(&mut ledger, 2, 5, resolve()), led_to(1));
 }

@@ -7,10 +7,12 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
+use driftline_codec::Version;
 use futures_util::future::OptionFuture;
 use tokio::time::{sleep, timeout};
 
 use super::grpc::Grpc;
+use crate::ledger::{Command, FIRST_WITH_WITNESSES};
 use crate::service::{Askers, Queue, Service};
 use crate::wire::member::Incarnation;
 
@@ -54,13 +56,21 @@ pub async fn follow(
                 }
             },
             (commands, waiting) = queue.next_batch(), if writing.is_none() => {
-                let batch = driftline_codec::encode(&commands).expect("every command can be encoded");
+                let batch = encode(&commands);
                 askers = Some(waiting);
                 writing = Some(Box::pin(write(grpc, &key, written, batch)));
             }
             Some(never) = OptionFuture::from(writing.as_mut()) => match never {},
         }
     }
+}
+
+/// A member that has read an old backup speaks the protocol of that, in which a witness's word would be left out.
+fn encode(commands: &[Command]) -> Vec<u8> {
+    let least = Version::new(FIRST_WITH_WITNESSES.into()).ok();
+    let version =
+        least.filter(|&it| it > Version::spoken() && commands.iter().any(Command::has_witness));
+    driftline_codec::encode_in(version, &commands).expect("every command can be encoded")
 }
 
 /// Keeps trying until it is dropped. The key's version lets just one of the attempts through.

@@ -3,16 +3,18 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use driftline_client::{Cause, Framing, Stream};
+use driftline_client::{Cause, Framing, Node, Stream};
 use driftline_cluster::Plan;
 use driftline_faults::{Cluster, Impairment, Network};
+use driftline_node::control::{Request, Response};
 
-use crate::rig::{NODES, Rig, eventually, pattern};
+use crate::rig::{NODES, Rig, cause, eventually, pattern};
 
 crate::tests! {
     every_saved_byte_is_read_after_a_node_has_stood_still,
     so_it_is_after_all_nodes_have,
     so_it_is_after_the_network_has_delivered_nothing,
+    under_a_long_give_up_a_silent_node_keeps_its_names_and_a_killed_one_does_not,
 }
 
 const BYTES: usize = 50_000;
@@ -76,4 +78,27 @@ fn read(reader: &Stream, bytes: usize) -> Vec<u8> {
         }));
     }
     all
+}
+
+fn under_a_long_give_up_a_silent_node_keeps_its_names_and_a_killed_one_does_not() {
+    let plan = Plan::new(NODES, env!("CARGO_BIN_EXE_driftline").into());
+    let rig = Rig(Cluster::start(Plan { give_up: Duration::from_secs(600), ..plan }).unwrap());
+    let [rival, paused, killed] = [0, 1, 2].map(|node| rig.node(node));
+    let listen = |node: &Node, name| node.listen(name, Framing::Bytes, 1);
+    let [kept, closed] = ["kept", "closed"].map(|name| listen(&paused, name).unwrap());
+    let _freed = listen(&killed, "freed").unwrap();
+    rig.0.pause(1);
+    rig.0.kill(2);
+    eventually("both leases have run out", || {
+        matches!(rig.ask(0, Request::Roster), Response::Roster(it) if it.len() == 1).then_some(())
+    });
+    assert_eq!(cause(listen(&rival, "kept")), Cause::NameInUse);
+    listen(&rival, "freed").unwrap();
+
+    rig.0.resume(1);
+    closed.close().unwrap();
+    eventually("a closed name is free", || listen(&rival, "closed").ok());
+    let accepting = std::thread::spawn(move || kept.accept());
+    rival.connect_to("kept", None).unwrap();
+    accepting.join().unwrap().unwrap();
 }
