@@ -113,6 +113,7 @@ pub(crate) enum ToWarden {
     EndInput,
     /// The program has closed this output. Answered by `Vouched`, which shows that the warden has
     /// outlived that, and comes after `Exited` if the program closed it by ending.
+    /// For the standard input, it is answered only if the program has read all that was put into that pipe.
     Vouch {
         stream: usize,
     },

@@ -444,6 +444,7 @@ impl Warden {
                 self.release_if_leased()?;
                 self.twins_tunnel = None;
             }
+            ToWarden::Vouch { stream: 0 } if self.plumbing.has_unread_input() => {}
             ToWarden::Vouch { stream } => self.vouch(FromWarden::Vouched { stream })?,
             ToWarden::Sockets(order) => self.obey_for_sockets(order)?,
             ToWarden::EndInput => self.plumbing.end_input(),

@@ -138,6 +138,10 @@ impl Plumbing {
         }
     }
 
+    pub fn has_unread_input(&self) -> bool {
+        self.has_dropped_input || self.input_reader.iter().chain(&self.input_writer).any(has_bytes)
+    }
+
     /// Whether the pipe of standard input has had bytes that no process can read any more.
     pub fn is_input_left_unread(&mut self) -> bool {
         let ours = self.input_reader.take();

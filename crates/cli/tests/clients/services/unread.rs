@@ -44,19 +44,33 @@ fn a_program_that_leaves_an_upload_unread_resets_its_client() {
 
 fn so_does_one_that_closes_its_output_first() {
     let rig = start(3, ArbiterKind::Embedded);
-    let door = serve_one(&rig, "", &["sh", "-c", "read line; exec >&-; sleep 1"]);
-    assert_eq!(exchange(door, "read\nunread\n"), Err(ErrorKind::ConnectionReset));
+    for flags in ["", "--buffered-writes"] {
+        let door = serve_one(&rig, flags, &["sh", "-c", "read line; exec >&-; sleep 1"]);
+        for is_half_closed in [false, true] {
+            let mut socket = connect(door).unwrap();
+            socket.write_all(b"read\nunread\n").unwrap();
+            is_half_closed.then(|| socket.shutdown(Shutdown::Write));
+            let end = io::read_to_string(socket).map_err(|it| it.kind());
+            assert_eq!(end, Err(ErrorKind::ConnectionReset), "{flags} {is_half_closed}");
+        }
+        ok(&rig, "service remove echo");
+    }
 }
 
 fn one_that_closes_its_output_and_reads_on_gives_the_end() {
     let rig = start(3, ArbiterKind::Embedded);
-    let door = serve_one(&rig, "", &["sh", "-c", "read line; exec >&-; sleep 0.5; exec cat >rest"]);
-    let mut socket = connect(door).unwrap();
-    socket.write_all(b"first\nsecond\n").unwrap();
-    assert_eq!(socket.read(&mut [0]).unwrap(), 0);
-    socket.write_all(b"third\n").unwrap();
-    let rest = || fs::read_to_string(rig.0.dir().join("rest")).ok();
-    eventually("it reads the rest", || rest().filter(|it| it == "second\nthird\n"));
+    for flags in ["", "--buffered-writes"] {
+        let line = format!("read line; exec >&-; sleep 0.5; exec cat >rest{flags}");
+        let door = serve_one(&rig, flags, &["sh", "-c", &line]);
+        let mut socket = connect(door).unwrap();
+        socket.write_all(b"first\nsecond\n").unwrap();
+        assert_eq!(socket.read(&mut [0]).unwrap(), 0);
+        socket.write_all(b"third\n").unwrap();
+        let rest = || fs::read_to_string(rig.0.dir().join(format!("rest{flags}"))).ok();
+        eventually("it reads the rest", || rest().filter(|it| it == "second\nthird\n"));
+        drop(socket);
+        ok(&rig, "service remove echo");
+    }
 }
 
 /// A client's kernel does that by itself, to a probe that comes a minute after its close.
