@@ -74,6 +74,22 @@ impl ClusterDir {
         self.0.join(STATE).join(name)
     }
 
+    /// For a node that is given no place for its services. A reboot must not empty that, as it does this user's
+    /// default directory and any that is in memory. Services that are in such a one already stay there.
+    pub fn lasting_state(&self, name: &str) -> PathBuf {
+        let here = self.state(name);
+        let system = self.0.ancestors().find_map(|it| rustix::fs::statfs(it).ok());
+        let is_fleeting = self.0 == Self::of_this_user().0
+            || system.is_some_and(|it| it.f_type == libc::TMPFS_MAGIC);
+        match env::home_dir().filter(|_| is_fleeting && !here.join("services").exists()) {
+            Some(home) => home
+                .join(".local/state/driftline")
+                .join(PathBuf::from_iter(self.0.iter().skip(1)))
+                .join(name),
+            None => here,
+        }
+    }
+
     pub fn pki(&self) -> PathBuf {
         self.0.join(PKI)
     }

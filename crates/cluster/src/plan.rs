@@ -169,6 +169,8 @@ impl Commands<'_> {
         let mut command = self.daemon();
         command.args(["node", "--name", &name, "--zone", zone, "--listen", &listen.to_string()]);
         command.args(["--arbiter", &self.arbiter_list(), "--dir"]).arg(self.dir.path());
+        // Its services end with the cluster.
+        command.env("DRIFTLINE_STATE_DIR", self.dir.state(&name));
         // Left out by default, so that a flag in `node_flags` can set it.
         if self.give_up != driftline_node::Config::GIVE_UP_DEFAULT {
             command.arg(format!("--give-up={}ms", self.give_up.as_millis()));
@@ -190,10 +192,10 @@ impl Commands<'_> {
         self.with_credentials(command, CERTIFICATE_NAME)
     }
 
-    /// The caller's shell may have these set for a real node of this machine.
+    /// The caller's shell may have this set for a real node of this machine.
     fn daemon(&self) -> Command {
         let mut command = Command::new(self.binary);
-        command.env_remove("DRIFTLINE_CONFIG").env_remove("DRIFTLINE_STATE_DIR");
+        command.env_remove("DRIFTLINE_CONFIG");
         command
     }
 

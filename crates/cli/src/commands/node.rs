@@ -51,7 +51,8 @@ pub struct Args {
         value_name = "IP:PORT,..."
     )]
     arbiter: Vec<SocketAddr>,
-    /// Where it keeps its copies of services. Give one that outlives a reboot [default: DIR/state/NAME]
+    /// Where it keeps its copies of services. Give one that outlives a reboot [default: DIR/state/NAME, or
+    /// ~/.local/state/driftline/DIR/NAME if DIR is the default one or in memory]
     #[arg(long, env = "DRIFTLINE_STATE_DIR", value_name = "DIR")]
     state_dir: Option<PathBuf>,
     /// The memory for bytes in streams. Past it each stream carries one write at a time, so leave
@@ -124,10 +125,10 @@ impl Args {
         let log = self.logging.start()?;
         dir.create()?;
         if self.state_dir.is_none() {
+            let place = dir.lasting_state(&self.name);
             tracing::warn!(
-                "this node has no `state-dir`, so its copies of services will not last: they are in {}, \
-                 which a reboot or `driftline down` may empty",
-                dir.state(&self.name).display()
+                "this node has no `state-dir`, so its copies of services last only as long as {} does",
+                place.display()
             );
         }
         if self.users.names_others() {
@@ -161,7 +162,7 @@ impl Args {
         Ok(Config {
             zone: self.zone.filter(|it| !it.is_empty()).unwrap_or_else(host_name),
             control: dir.socket(&self.name),
-            state_dir: self.state_dir.unwrap_or_else(|| dir.state(&self.name)),
+            state_dir: self.state_dir.unwrap_or_else(|| dir.lasting_state(&self.name)),
             name: self.name,
             listen: self.listen,
             arbiter: self.arbiter,

@@ -22,6 +22,14 @@ struct Service {
 
 impl Service {
     fn start(flags: &str, variables: &[(&str, &str)]) -> Self {
+        let service = Self::join(flags, variables);
+        eventually("the others to know it", || {
+            service.sandbox.json("status")["nodes_by_state"]["up"] == 3
+        });
+        service
+    }
+
+    fn join(flags: &str, variables: &[(&str, &str)]) -> Self {
         let sandbox = Sandbox::with_cluster(2);
         let arbiter = sandbox.json("status")["arbiter"][0]["address"].as_str().unwrap().to_owned();
         sandbox.ok("certs --out cluster/pki extra");
@@ -40,9 +48,6 @@ impl Service {
             daemon.stderr(File::create(sandbox.path().join("log")).unwrap()).spawn().unwrap();
         let service = Self { sandbox, daemon, settings, systemd };
         assert_eq!(service.told_systemd(), "READY=1");
-        eventually("the others to know it", || {
-            service.sandbox.json("status")["nodes_by_state"]["up"] == 3
-        });
         service
     }
 
@@ -301,6 +306,28 @@ fn no_second_node_uses_a_state_directory_and_up_takes_none_from_its_caller() {
         .output()
         .unwrap();
     assert!(up.status.success(), "{up:?}");
+}
+
+#[test]
+fn a_node_with_no_state_directory_keeps_its_services_where_a_reboot_leaves_them() {
+    let (home, memory) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let [home, memory] = [&home, &memory].map(|it| it.path().to_str().unwrap());
+    let default = format!("{home}/driftline-{}", rustix::process::geteuid().as_raw());
+    for dir in [&*default, memory] {
+        let service = Service::join(
+            &format!("--dir {dir} --allow-root"),
+            &[("HOME", home), ("TMPDIR", home)],
+        );
+        let place = format!("{home}/.local/state/driftline{dir}/extra");
+        service.logged(&format!("last only as long as {place} does"));
+        service.sandbox.ok(&format!(
+            "serve --dir {dir} --name kept --detach --listen extra=127.0.0.1:0 --workers 1 -- cat"
+        ));
+        let has_a_file = |mut it: fs::ReadDir| it.next().is_some();
+        eventually("it is saved", || {
+            fs::read_dir(format!("{place}/services")).is_ok_and(has_a_file)
+        });
+    }
 }
 
 #[test]

@@ -84,7 +84,7 @@ fn stored_stderr_becomes_a_plain_file() {
     let plain = restart_with(&rig, 0, "stderr", &[rest]).join("0.worker.log");
     assert_eq!(fs::read_to_string(&plain).unwrap(), "last words\n");
     let log = ClusterDir::new(rig.0.dir()).logs().join("n0.log");
-    for said in [plain.to_str().unwrap(), "its copies of services will not last"] {
-        eventually("the log says so", || fs::read_to_string(&log).unwrap().find(said));
-    }
+    eventually("the log says so", || {
+        fs::read_to_string(&log).unwrap().find(plain.to_str().unwrap())
+    });
 }
