@@ -180,7 +180,7 @@ pub struct Crew {
     events: Receiver<Event>,
     probe: Probe,
     silences: Silences,
-    /// Nodes that the members are to outlive.
+    /// Nodes that the members are to outlive, or that have lost their predecessors.
     avoided: Vec<NodeId>,
     /// What the members have last been told of their `kill 0`.
     relayed: Vec<Relay>,
@@ -337,6 +337,10 @@ impl Crew {
         Ok((reader, self.home.make_portable(writer)))
     }
 
+    pub fn members_nodes(&self) -> Vec<NodeId> {
+        self.members.iter().map(|it| it.node).collect()
+    }
+
     /// From now on `places` has none of these, if it has any other.
     pub fn avoid(&mut self, nodes: Vec<NodeId>) {
         self.avoided = nodes;
@@ -348,7 +352,7 @@ impl Crew {
         let mut nodes: Vec<_> = self.home.node.nodes()?.into_iter().map(NodeId).collect();
         let own = nodes[0];
         nodes.retain(|&it| it == own || self.grant.allows(it));
-        if nodes.iter().any(|it| !self.avoided.contains(it)) {
+        if nodes.iter().any(|&it| self.grant.allows(it) && !self.avoided.contains(&it)) {
             nodes.retain(|it| *it == own || !self.avoided.contains(it));
         }
         let has_enough = nodes.len() > if self.avoided.is_empty() { count } else { 1 };

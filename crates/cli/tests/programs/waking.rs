@@ -24,12 +24,14 @@ fn daemons(rig: &Rig) -> Vec<(String, Pid)> {
 /// Where the caller's node is silent, the woken one asks for as long as it may.
 #[test]
 fn a_woken_stage_never_writes_beside_its_rerun() {
-    for is_answered in [true, false] {
+    for (nodes, is_answered) in
+        ["", "--nodes n1,n2"].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
         let rig = Rig::new();
         rig.write("recipe", RECIPE);
         let daemons = daemons(&rig);
         let daemon = |name: &str| daemons.iter().find(|it| it.0 == name).unwrap().1;
-        let mut command = rig.command("exec --retries 1 -- sh recipe result");
+        let mut command = rig.command(&format!("exec --retries 1 {nodes} -- sh recipe result"));
         let job = Job::start(command.env("DRIFTLINE_SOCKET", "cluster/sockets/n0.clients"));
         eventually("the recipe runs", || rig.path().join("result").exists());
         let lost = daemon(rig.stage("sh recipe")["node"].as_str().unwrap());

@@ -15,6 +15,7 @@ use std::time::{Duration, SystemTime};
 use std::{process, thread};
 
 use anyhow::{Context, Result};
+use driftline_core::NodeId;
 use driftline_stage::Exit;
 use nix::sys::signal::{SigSet, Signal, kill};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
@@ -79,6 +80,7 @@ struct Link {
     /// See [`Foreground::outlive_a_kill`].
     grace: OnceLock<Duration>,
     has_retries: bool,
+    lost_nodes: Vec<NodeId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,8 +89,8 @@ enum FromChild {
     TakesSignals,
     /// The parent is to forward the signals that it has got so far.
     Flush,
-    /// Once this child has ended, another is to do its work.
-    RunAgain,
+    /// Once this child has ended, another is to do its work. These nodes have lost it.
+    RunAgain(Vec<NodeId>),
     Status {
         status: Option<Status>,
         lives_on: bool,
@@ -112,6 +114,7 @@ enum FromParent {
 /// of a signal which this command was sent, it dies of that, since only then does a shell stop its script.
 pub fn split(
     retries: u8,
+    mut lost_nodes: Vec<NodeId>,
     work: impl FnOnce(&Foreground) -> Option<Status>,
 ) -> Result<Option<Status>> {
     let (ours, theirs) =
@@ -143,16 +146,18 @@ pub fn split(
                 forwarded,
                 status,
                 runs_again,
+                lost_nodes: Vec::new(),
             };
             let status = parent.wait()?;
             let runs_again =
                 parent.runs_again && !ENDING.iter().any(|it| parent.forwarded.contains(it));
+            lost_nodes.append(&mut parent.lost_nodes);
             drop(parent);
-            if runs_again { split(retries - 1, work) } else { Ok(status) }
+            if runs_again { split(retries - 1, lost_nodes, work) } else { Ok(status) }
         }
         ForkResult::Child => {
             drop(ours);
-            let foreground = Foreground::listen(theirs.into(), retries > 0);
+            let foreground = Foreground::listen(theirs.into(), retries > 0, lost_nodes);
             let status = work(&foreground);
             output::await_notes(crew::was_told_to_end);
             foreground.tell(&FromChild::Status { status, lives_on: false });
@@ -213,8 +218,13 @@ impl Foreground {
         }
     }
 
-    pub fn run_again(&self) {
-        self.tell(&FromChild::RunAgain);
+    pub fn run_again(&self, lost_nodes: Vec<NodeId>) {
+        self.tell(&FromChild::RunAgain(lost_nodes));
+    }
+
+    /// Those on which earlier children's work was lost. The roster lists such a node until its lease has run out.
+    pub fn lost_nodes(&self) -> Vec<NodeId> {
+        self.0.lost_nodes.clone()
     }
 
     /// Lets the caller go on with this status, while this process stays behind.
@@ -225,7 +235,7 @@ impl Foreground {
         }
     }
 
-    fn listen(socket: UnixStream, has_retries: bool) -> Self {
+    fn listen(socket: UnixStream, has_retries: bool, lost_nodes: Vec<NodeId>) -> Self {
         let (on_signal, interrupted_at, is_released, grace) = Default::default();
         let link = Arc::new(Link {
             socket,
@@ -235,6 +245,7 @@ impl Foreground {
             is_released,
             grace,
             has_retries,
+            lost_nodes,
         });
         let foreground = Self(link.clone());
         thread::spawn(move || {
@@ -279,6 +290,7 @@ struct Parent {
     forwarded: BTreeSet<i32>,
     status: Option<Status>,
     runs_again: bool,
+    lost_nodes: Vec<NodeId>,
 }
 
 impl Parent {
@@ -290,7 +302,9 @@ impl Parent {
             while let Some(message) = receive(&self.socket) {
                 match message {
                     FromChild::TakesSignals => self.takes_signals = true,
-                    FromChild::RunAgain => self.runs_again = true,
+                    FromChild::RunAgain(nodes) => {
+                        (self.runs_again, self.lost_nodes) = (true, nodes)
+                    }
                     FromChild::Flush => {
                         self.forward_signals()?;
                         send(&self.socket, &FromParent::Flushed).ok();
