@@ -5,6 +5,10 @@ use super::builds::bash;
 
 /// Runs these statements under a storm of signals, whose handler restarts no call.
 fn expect_success(runner: &str, flags: &str, statements: &str) {
+    expect_success_of(&format!("cc {flags}"), runner, statements);
+}
+
+fn expect_success_of(compiler: &str, runner: &str, statements: &str) {
     let rig = Rig::new();
     let headers =
         ["assert", "errno", "fcntl", "signal", "stdio", "stdlib", "sys/socket", "sys/un", "unistd"];
@@ -17,7 +21,7 @@ fn expect_success(runner: &str, flags: &str, statements: &str) {
          }}"
     );
     rig.write("case.c", &(headers + &main));
-    bash(&rig, &format!("cc {flags} -o case case.c && driftline {runner} ./case"))
+    bash(&rig, &format!("{compiler} -o case case.c && driftline {runner} ./case"))
         .finish()
         .expect(0, &[]);
 }
@@ -60,4 +64,27 @@ fn nor_does_it_fail_a_recipes_temporary_file() {
     }"#;
     expect_success("sh -c", "", statements);
     expect_success("sh -c", "-D_FILE_OFFSET_BITS=64", statements);
+}
+
+/// Three signals in ten fail a call that the filter reports.
+fn repeat_under_static_musl(call: &str) {
+    let statements = format!(
+        r#"for (int round = 0; round < 300000; round++) if ({call}) return perror("case.c"), 1"#
+    );
+    expect_success_of("musl-gcc -static -no-pie", "run", &statements);
+}
+
+#[test]
+fn nor_does_it_fail_an_opening_by_a_static_program_of_musl() {
+    repeat_under_static_musl(
+        r#"({ int file = openat(AT_FDCWD, "case.c", O_RDONLY); file < 0 || close(file); })"#,
+    );
+}
+
+/// Expected to fail: the filter takes that call for one of Go's.
+#[test]
+#[cfg(target_arch = "x86_64")]
+#[should_panic(expected = "Interrupted system call")]
+fn nor_its_check_of_access() {
+    repeat_under_static_musl(r#"faccessat(AT_FDCWD, "case.c", R_OK, 0)"#);
 }

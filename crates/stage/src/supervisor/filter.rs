@@ -53,7 +53,12 @@ pub(crate) enum When {
     IsNoTwins,
     /// It is made as Go makes it: by code in the lowest 4 GiB, with an `AT_FDCWD` that fills both halves of the first argument.
     IsGos,
+    /// The same for `openat`, which musl makes in that way too, but always with the flag `LARGE_FILE`.
+    IsGosOpening,
 }
+
+/// The kernel's `O_LARGEFILE` on x86-64, which means nothing there.
+const LARGE_FILE: u32 = 0o100000;
 
 /// Where the calls are heard.
 pub(crate) struct Listener(pub Arc<OwnedFd>);
@@ -135,6 +140,7 @@ fn program(rules: &[Rule]) -> Vec<sock_filter> {
     let upper_half_of_place =
         load(offset_of!(libc::seccomp_data, instruction_pointer) + size_of::<u32>());
     let skip = |value, if_equal, otherwise| step(BPF_JMP | BPF_JEQ, value, if_equal, otherwise);
+    let is_gos = [upper_half_of_place, skip(0, 0, 3), half(0, 1), skip(u32::MAX, 0, 1)];
     let mut program = Vec::new();
     for &(call, when) in rules {
         let mut steps = match when {
@@ -150,9 +156,12 @@ fn program(rules: &[Rule]) -> Vec<sock_filter> {
                 let room = (driftline_twin::puppets::ROOM.start >> 32) as u32;
                 vec![upper_half_of_place, skip(room, 1, 0)]
             }
-            When::IsGos => {
-                vec![upper_half_of_place, skip(0, 0, 3), half(0, 1), skip(u32::MAX, 0, 1)]
-            }
+            When::IsGos => is_gos.to_vec(),
+            When::IsGosOpening => [
+                &[argument(2), step(BPF_JMP | BPF_JSET, LARGE_FILE, is_gos.len() + 1, 0)],
+                &is_gos[..],
+            ]
+            .concat(),
             When::IsNotNull(index) => {
                 vec![argument(index), skip(0, 0, 2), half(index, 1), skip(0, 1, 0)]
             }

@@ -33,7 +33,9 @@ const CALLS: &[i64] = if cfg!(target_arch = "x86_64") {
 const PUBLIC: [&str; 5] = ["", "cmdline", "comm", "stat", "status"];
 
 pub(super) fn rules() -> impl Iterator<Item = Rule> {
-    CALLS.iter().map(|&number| (number, When::IsGos))
+    CALLS.iter().map(|&number| {
+        (number, if number == libc::SYS_openat { When::IsGosOpening } else { When::IsGos })
+    })
 }
 
 pub(super) fn includes(call: &Call) -> bool {
