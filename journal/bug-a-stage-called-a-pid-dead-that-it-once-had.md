@@ -27,3 +27,4 @@ No call says which of two processes with one number it means, so no rule is exac
 `pids::a_lines_own_ended_child_is_gone_though_another_line_has_its_pid` stages that collision, and requires this answer.
 
 **What an independent test found.** A script that asked about 1,200 of its own reaped children was told that 176 lived, and ended with 125, where 0.2.0 was right. The fix was kept, since that failure is explicit and the old one was not.
+`pids::so_do_its_brief_children` shows it, and is expected to fail.

@@ -21,7 +21,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A loan is read out of order after a cut](bug-a-loan-is-read-out-of-order-after-a-cut.md)
 - [A lock in a private `$TMPDIR` excludes nobody](bug-a-lock-in-a-private-tmpdir-excludes-nobody.md)
 - [A long `$TMPDIR` leaves no room for a socket's name](bug-a-long-tmpdir-leaves-no-room-for-a-socket.md)
-- [Under a long `give-up`, a name lapses before its streams](bug-a-name-lapses-before-its-streams.md)
 - [A late peer passed for a silent one](bug-late-passed-for-silent.md)
 
 ## Partly fixed
@@ -29,6 +28,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A call waited for a verdict in silence](bug-a-call-waited-for-a-verdict-in-silence.md)
 - [One client's close killed a whole Unix server](bug-a-clients-close-killed-a-unix-server.md)
 - [The monotonic clock went back in a move](bug-a-clock-went-back-in-a-move.md)
+- [A closed detached descriptor hung its reader](bug-a-closed-detached-descriptor-hung-its-reader.md)
 - [A pipe that a line had closed did not end](bug-a-closed-pipe-did-not-end.md)
 - [A cordon or a second restart just after a restart reset connections](bug-a-cordon-after-a-restart-reset-connections.md)
 - [A descriptor lacks what `readline` holds](bug-a-descriptor-lacks-what-readline-holds.md)
@@ -49,6 +49,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A misspelt level silenced the log](bug-a-misspelt-level-silenced-the-log.md)
 - [A move gave a waiting thread another file](bug-a-move-gave-a-wait-another-file.md)
 - [A move parted a removed file from its writer](bug-a-move-split-a-removed-file.md)
+- [Under a long `give-up`, a name lapses before its streams](bug-a-name-lapses-before-its-streams.md)
 - [A new copy took far longer than five seconds](bug-a-new-copy-took-too-long.md)
 - [A new sharer overtook earlier writes](bug-a-new-sharer-overtook-earlier-writes.md)
 - [A node that is not root changed a file's group](bug-a-node-that-is-not-root-changed-a-files-group.md)
@@ -61,6 +62,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A rotated certificate killed a `run` whose node was drained](bug-a-rotation-killed-a-drained-run.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
 - [A signal failed calls that the seccomp filter reports](bug-a-signal-failed-calls-that-the-filter-reports.md)
+- [A signal failed the openings of a static program of musl](bug-a-signal-failed-the-openings-of-static-musl.md)
 - [A stage kept an old `/etc/hosts`](bug-a-stage-kept-an-old-hosts-file.md)
 - [A process was lost to its target's crash beside a starved arbiter](bug-a-starved-arbiter-forgot-a-moves-question.md)
 - [A starved heartbeat thread lost living peers](bug-a-starved-heartbeat-thread-lost-living-peers.md)
@@ -122,11 +124,13 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Fixed
 
+- [A backup from protocol 50 opened unasked](bug-a-backup-from-protocol-50-opened-unasked.md)
 - [A borrower that waited to be readable was never woken for the end](bug-a-borrower-never-saw-the-end-as-readable.md)
 - [A brief pause has a slow opening refused](bug-a-brief-pause-refuses-a-slow-opening.md)
 - [A brief pause started an endless storm of failovers](bug-a-brief-pause-started-an-endless-failover-storm.md)
 - [A write to a closed pipe waited for as long as a filter lasted](bug-a-broken-pipe-waits-for-a-mirror.md)
 - [A write got `BrokenPipe`, and a straggler read it](bug-a-broken-write-is-read-by-a-straggler.md)
+- [A worker with `--buffered-writes` ended cleanly over unread bytes](bug-a-buffered-worker-ended-cleanly-over-unread-bytes.md)
 - [A cancelled accept took a connection](bug-a-cancelled-accept-took-a-connection.md)
 - [Two errors in a row were timed as one of 7.6 s](bug-a-cascade-was-timed-as-one-error.md)
 - [A clean end hid the bytes of a read that was cut off](bug-a-clean-end-hid-a-refused-reads-bytes.md)
@@ -241,6 +245,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A living node that was declared dead stayed so](bug-a-node-that-was-declared-dead-stayed-so.md)
 - [A node that was down was known by any of its earlier runs](bug-a-node-was-known-by-an-earlier-run.md)
 - [A node with two copies of a stream took it over twice](bug-a-node-with-two-copies-takes-over-twice.md)
+- [A node without `state-dir` kept its services where a reboot deletes them](bug-a-node-without-a-state-dir-kept-services-in-memory.md)
 - [A node that was out of descriptors kept its callers waiting](bug-a-node-without-descriptors-kept-callers-waiting.md)
 - [The passing of an end waited for a verdict in silence](bug-a-pass-waited-for-a-verdict-in-silence.md)
 - [A passed duplicate forgot its shutdown](bug-a-passed-duplicate-forgot-its-shutdown.md)
@@ -254,6 +259,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A Python duplicate ended its original](bug-a-python-duplicate-ended-its-original.md)
 - [A Python duplicate took a loss for a close](bug-a-python-duplicate-took-a-loss-for-a-close.md)
 - [A Python text file, and `readlines`, forgot what they had taken when a read failed](bug-a-python-file-forgot-what-it-had-read.md)
+- [A quick child lost its stream under an ignored `SIGCHLD`](bug-a-quick-child-lost-its-stream-under-an-ignored-sigchld.md)
 - [A read by offset after a loan aborted the daemon](bug-a-read-by-offset-after-a-loan-aborted-the-daemon.md)
 - [A read that was closed during a long cut left its bytes to `recover`](bug-a-read-closed-during-a-cut-keeps-its-grant.md)
 - [A read that had given up took the caller's input](bug-a-read-that-had-given-up-took-the-callers-input.md)
@@ -275,6 +281,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A restarted node hid those that were down](bug-a-restarted-node-hid-those-that-were-down.md)
 - [A write that was about to start again was taken for a short one](bug-a-restarted-write-was-taken-for-a-short-one.md)
 - [A process that resumed on its source waited anew for a lost peer](bug-a-resumed-process-waits-anew-for-a-lost-peer.md)
+- [A recipe's retry went to the node that was just lost](bug-a-retry-went-to-the-node-that-was-just-lost.md)
 - [A revocation was void if `ca.pem` lacked its last newline](bug-a-revocation-was-void-after-a-missing-newline.md)
 - [A standby made a salvage while a swap was unanswered](bug-a-salvage-beside-an-unanswered-swap.md)
 - [A sealed writer missed its stream's end](bug-a-sealed-writer-missed-its-streams-end.md)

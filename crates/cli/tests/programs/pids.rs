@@ -91,6 +91,22 @@ fn its_own_job_stays_ended_after_many_forks_and_a_move() {
     job.finish().expect(1, &["No such process"]);
 }
 
+/// Expected to fail: the warden has not seen so brief a child, and forgets its number. It may see a few of these.
+#[test]
+#[should_panic(expected = "an ended child lives")]
+fn so_do_its_brief_children() {
+    let rig = with_another_machine();
+    let line = format!(
+        "{}; for _ in {{1..200}}; do : & wait $!; all+=($!); done; {}
+        for it in ${{all[@]}}; do kill -0 $it 2>/dev/null && echo $it; done; echo asked",
+        skip_to("10000"),
+        skip_to("20000")
+    );
+    let ended = rig.start("", &line).finish();
+    assert!(ended.stdout.starts_with(b"asked"), "an ended child lives: {}", ended.stderr);
+    ended.expect(0, &[]);
+}
+
 #[test]
 fn any_program_finds_the_processes_of_other_lines_and_of_plain_shells() {
     let rig = Rig::new();

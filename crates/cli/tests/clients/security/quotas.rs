@@ -303,18 +303,28 @@ fn programs_that_have_left() {
     // It lasts as long as the node reads its output.
     let script = format!("printf '{words}' >&0; while echo; do sleep 1; done");
     let bob = BOB.node(&rig, 0);
+    command.args(["-c", &script]).current_dir("/");
+    let mut started = 0;
     for _ in 0..100 {
-        let child = match bob.spawn(command.args(["-c", &script]).current_dir("/"), vec![], None) {
-            Ok(child) => child,
-            Err(error) => {
-                assert_says(error, "have yet to end");
-                continue;
+        match bob.spawn(&command, vec![], None) {
+            Ok(child) => {
+                started += 1;
+                eventually("it leaves", || {
+                    rig.look_for(|it| it.id == in_core(child)).is_none().then_some(())
+                });
             }
-        };
-        eventually("it leaves", || {
-            rig.look_for(|it| it.id == in_core(child)).is_none().then_some(())
-        });
+            // Programs that have left take no place among his eight processes.
+            Err(error) if started > 8 => assert_says(error, "have yet to end"),
+            Err(error) => panic!("after {started}: {error}"),
+        }
     }
+    let is_his = |it: &std::fs::DirEntry| {
+        std::fs::read(it.path().join("cmdline"))
+            .is_ok_and(|it| it.ends_with(format!("{script}\0").as_bytes()))
+            && std::fs::read_to_string(it.path().join("status"))
+                .is_ok_and(|it| it.contains(&format!("PPid:\t{}\n", rig.0.node(0).pid.unwrap())))
+    };
+    assert_eq!(std::fs::read_dir("/proc").unwrap().flatten().filter(is_his).count(), started);
     let threads = std::fs::read_dir(format!("/proc/{}/task", rig.0.node(0).pid.unwrap()));
     assert!((16..64).contains(&threads.unwrap().count()));
     ann_has_all_her_room(&rig);

@@ -93,8 +93,8 @@ def accept_late(second: socket.socket) -> None:
     os.mkdir("called")
     until(lambda: os.path.exists("accept"))
     while True:
-        # A connection that is given back and lent again loses its place, so they may come in any order.
-        threading.Thread(target=lambda it: serve(it, read_line(it)), args=[second.accept()[0]]).start()
+        connection = second.accept()[0]
+        serve(connection, read_line(connection))
 
 
 def serve(connection: socket.socket, order: str) -> None:

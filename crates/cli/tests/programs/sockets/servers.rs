@@ -545,8 +545,17 @@ fn silent_connections_at_a_second_listener_move_too() {
     let flags = "--listen 127.0.0.1:0 --listen [::1]:0 --port 80 --workers 1";
     let mut service = Service::start(&rig, flags, &format!("{WORKER} second"));
     let (door, stall) = (service.0.read_line(), service.begin("stall"));
-    let waiting = Vec::from_iter((0..4).map(|_| TcpStream::connect(&door).unwrap()));
-    eventually("they wait", || rig.path().join("called").exists());
+    // Its server takes them one at a time, so they must keep their order. Each has its place before the next comes.
+    let is_connection =
+        |it: &serde_json::Value| it["command"].as_str().unwrap().starts_with("connection");
+    let waiting = Vec::from_iter((0..4).map(|earlier| {
+        let socket = TcpStream::connect(&door).unwrap();
+        eventually("it waits", || {
+            rig.list("ps").into_iter().filter(is_connection).count() == earlier + 2
+        });
+        eventually("the first is announced", || rig.path().join("called").exists());
+        socket
+    }));
     (0..2).for_each(|_| move_worker(&rig));
     rig.write("accept", "");
     for socket in waiting {
