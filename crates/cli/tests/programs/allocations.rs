@@ -69,7 +69,9 @@ fn churn_workers_jobs_and_inner_lines_keep_to_them_too() {
     assert_eq!(job.finish().stderr, "");
 
     let serve = "serve --verbose --listen 127.0.0.1:0 --workers 4 --churn 20 --nodes n3,n4 -- cat";
-    let service = Job::start(&mut rig.command(serve));
+    let mut service = Job::start(&mut rig.command(serve));
+    // Its workers can move before it has printed its address, and until then SIGTERM kills it.
+    service.read_line();
     service.await_said(&["started on"], 4);
     service.await_said(&["moved from"], 3);
     assert_eq!(Vec::from_iter(nodes_used(&service)), ["n3", "n4"]);
