@@ -19,6 +19,7 @@ use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::restless::Restless;
 use crate::stream::Address;
 use crate::table::Table;
+use crate::time::Time;
 use crate::timing::NAME_LAG;
 use crate::trails::Trails;
 use crate::wire::*;
@@ -39,6 +40,10 @@ pub(super) struct Holders {
     changed: Changes,
     /// Holders that need looking at on every tick. The rest wait for a sweep.
     ticking: BTreeSet<InboxId>,
+    /// The holders that wait for a woken reader, and the first deadline since there was none. Nearly every
+    /// reader comes in time, and a tick for each would wake the node for nothing.
+    waking: BTreeSet<InboxId>,
+    wake_deadline: Option<Time>,
     resting: Resting<InboxId>,
     restless: Restless<InboxId>,
     /// Where the passed ends were read, of the inboxes that have left this node.
@@ -75,6 +80,7 @@ impl Holders {
     pub fn remove(&mut self, cx: &mut Context, id: InboxId) -> Option<Holder> {
         let holder = self.holders.remove(&id)?;
         self.ticking.remove(&id);
+        self.note_wake_deadline(id, None);
         holder.rests_with.inspect(|&partner| self.resting.remove(partner, id));
         holder.ledger.delivered().for_each(|(end, node)| self.delivered.insert(end, node));
         holder.ledger.salvages().and_then(|lost| self.salvages.remove(&lost));
@@ -177,10 +183,25 @@ impl Holders {
         }
         // To find out takes a look at every seat.
         let is_awake = holder.rests_with.is_none() && self.ticking.contains(&id);
+        let wake_deadline = holder.wake_deadline();
         if !is_awake && holder.needs_tick(cx) {
             self.wake(id);
         }
+        self.note_wake_deadline(id, wake_deadline);
         fate
+    }
+
+    pub fn wake_deadline(&self) -> Option<Time> {
+        self.wake_deadline
+    }
+
+    fn note_wake_deadline(&mut self, id: InboxId, deadline: Option<Time>) {
+        if let Some(deadline) = deadline {
+            self.waking.insert(id);
+            self.wake_deadline = Some(self.wake_deadline.map_or(deadline, |it| it.min(deadline)));
+        } else if self.waking.remove(&id) && self.waking.is_empty() {
+            self.wake_deadline = None;
+        }
     }
 
     /// `hint` gives the address that a reference on this node names.
@@ -241,6 +262,8 @@ impl Holders {
             pace.admit(cx, id);
             self.wake(id);
         }
+        self.waking.clear();
+        self.wake_deadline = None;
         take(&mut self.ticking)
     }
 

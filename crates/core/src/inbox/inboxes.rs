@@ -166,6 +166,11 @@ impl Inboxes {
         self.holders.update(cx, inbox, |holder, cx| holder.displace(cx));
     }
 
+    /// When a tick is due for a reader that has left its wake unanswered.
+    pub fn wake_deadline(&self) -> Option<Time> {
+        self.holders.wake_deadline()
+    }
+
     pub fn has_changes(&self) -> bool {
         self.holders.has_changes()
     }

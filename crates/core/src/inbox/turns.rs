@@ -111,6 +111,10 @@ impl Turns {
         self.called.iter().find(|it| it.0 == reference).map(|it| it.1)
     }
 
+    pub fn first_called_at(&self) -> Option<Time> {
+        self.called.first().map(|&(_, _, at)| at)
+    }
+
     pub fn has_called(&self) -> bool {
         !self.called.is_empty()
     }

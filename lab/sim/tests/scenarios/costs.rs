@@ -57,3 +57,18 @@ fn a_move_of_a_process_with_a_socket() {
         format!("{stream}, 1 prepared, 1 reserve, 1 seal, 1 settled, 1 state, 1 ticket")
     );
 }
+
+#[test]
+fn a_wake_that_is_answered_leaves_no_tick_behind() {
+    let mut s = Scenario::new(8);
+    let (writer, first) = s.pipe(0, 1);
+    let readers = [2, 3, 4].map(|on| s.share(first, on));
+    let reads = readers.map(|reader| s.start_read(reader, 64));
+    s.run(3 * SECOND);
+    s.write(writer, 8).unwrap();
+    s.until("a read returns", |s| reads.iter().any(|&read| s.poll(read).is_some()));
+    let feeds = s.delivered(frames("feed"));
+    // A tick would feed the standby the reader's confirmation.
+    s.run(100 * MS);
+    assert_eq!(s.delivered(frames("feed")), feeds);
+}
