@@ -92,6 +92,9 @@ impl Holder {
         self.apply(cx, Command::Append { writer, item });
         if self.shared && self.ledger.queued() > queued {
             self.replication.note_append(size);
+            // A writer that is ahead of the last grant is busy, and must not be slowed to the pace of claims.
+            self.replication.has_lone_write =
+                queued == 0 && self.ledger.unconfirmed().next().is_none();
         }
         self.acknowledge(cx, writer, number, is_close);
     }

@@ -39,7 +39,7 @@ fn a_write_to_a_pipe_with_several_readers() {
         }
     });
     // One more feed takes the last confirmation to the standby, on a tick.
-    let frames = "10 claim, 10 confirm, 21 fed, 21 feed, 10 granted, 20 receipt, 10 wake, 10 watch, 10 write";
+    let frames = "10 claim, 10 confirm, 11 fed, 11 feed, 10 granted, 10 receipt, 10 wake, 10 watch, 10 write";
     assert_eq!(cost, (frames.into(), 60));
 }
 
@@ -71,4 +71,39 @@ fn a_wake_that_is_answered_leaves_no_tick_behind() {
     // A tick would feed the standby the reader's confirmation.
     s.run(100 * MS);
     assert_eq!(s.delivered(frames("feed")), feeds);
+}
+
+#[test]
+fn a_write_waits_for_one_silent_reader_at_most() {
+    let mut s = lossless(8);
+    let (writer, first) = s.pipe(0, 1);
+    for on in 2..8 {
+        let reader = s.share(first, on);
+        s.start_read(reader, 64);
+    }
+    s.run(3 * SECOND);
+    s.lose(frames("wake"));
+    let write = s.start_write(writer, 8);
+    s.within(40 * MS, write).unwrap();
+    s.release_and_reset();
+    s.finish();
+}
+
+#[test]
+fn a_busy_writer_waits_for_no_claim() {
+    let mut s = Scenario::new(8);
+    let (writer, first) = s.pipe(0, 1);
+    let readers = [2, 3, 4, 5].map(|on| s.share(first, on));
+    let mut reads = readers.map(|reader| s.start_read(reader, 8));
+    let (_, trips) = cost(&mut s, |s| {
+        for _ in 0..50 {
+            s.write(writer, 8).unwrap();
+            for (read, reader) in reads.iter_mut().zip(readers) {
+                if s.poll(*read).is_some() {
+                    *read = s.start_read(reader, 8);
+                }
+            }
+        }
+    });
+    assert_eq!(trips, 50 * 4 + 2);
 }
