@@ -71,6 +71,10 @@ impl Payload for Frame {
     fn is_urgent(&self) -> bool {
         self.is_urgent()
     }
+
+    fn expects_answer(&self) -> bool {
+        self.expects_answer()
+    }
 }
 
 pub(super) fn members(roster: &Roster) -> Arc<mesh::Roster> {

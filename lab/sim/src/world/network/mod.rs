@@ -39,6 +39,9 @@ pub(crate) trait Payload {
     fn lane(&self) -> u64;
     fn bytes(&self) -> usize;
     fn is_urgent(&self) -> bool;
+    fn expects_answer(&self) -> bool {
+        false
+    }
 }
 
 pub(crate) struct Network<F> {
