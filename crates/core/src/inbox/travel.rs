@@ -71,15 +71,6 @@ impl Inboxes {
         })
     }
 
-    /// Every reader on this node is about to leave it, while readers elsewhere are moving too. The inbox takes no
-    /// write from then until it has swapped, and the commands of those moves would keep putting the swap off.
-    pub fn would_be_left_amid_moves(&self, cx: &Context, inbox: InboxId) -> bool {
-        let Some(holder) = self.holders.get(&inbox).filter(|it| it.shared) else { return false };
-        let readers = || holder.ledger.readers().filter(|seat| seat.is_attached());
-        readers().all(|seat| seat.node != cx.id || seat.is_moving())
-            && readers().any(|seat| seat.node != cx.id && seat.is_moving())
-    }
-
     /// These readers may soon leave this node for `target`, and the standbys must be ready for that.
     /// It is to be called on every tick for as long as that holds.
     pub fn prepare_to_be_left(
