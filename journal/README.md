@@ -29,6 +29,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [A name outlasts its keeper's silence for a whole lease](names-outlast-a-lease.md)
 - [Draining a node](draining.md)
 - [The frames of a move, and of a write to a shared pipe](frames-of-a-move-and-a-shared-write.md)
+- [The packets of each kind of load](packets-by-kind.md)
 - [The cost of the core, and of its crowds](the-cost-of-the-core.md)
 
 ## Shared streams and listeners
