@@ -21,6 +21,11 @@ impl<K: Ord + Copy, V> VecMap<K, V> {
         self.0.is_empty()
     }
 
+    /// Begins to load as many entries as most maps have.
+    pub fn prefetch(&self) {
+        driftline_locality::prefetch_first(&self.0, 4);
+    }
+
     pub fn get(&self, key: K) -> Option<&V> {
         self.find(key).ok().map(|at| &self.0[at].1)
     }

@@ -1,5 +1,6 @@
 //! Read-only pictures of a node, for operators and for checking the rules.
 
+use driftline_locality::Table;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::hash::Hash;
@@ -8,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::{Direction, Opened};
 use crate::id::{InboxId, NodeId, ProcessId, ReferenceId};
-use crate::table::Table;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProcessView {

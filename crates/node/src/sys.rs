@@ -1,6 +1,5 @@
 //! The system calls that no safe wrapper among our dependencies offers. All `unsafe` is here.
 
-mod cache;
 mod datagrams;
 mod heap;
 mod last_datagrams;
@@ -16,10 +15,10 @@ use std::time::Duration;
 use rustix::process::Pid;
 use socket2::SockAddr;
 
-pub(crate) use self::cache::{prefetch, prefetch_bytes, prefetch_front};
 pub(crate) use self::datagrams::{
     Received, receive_datagrams, send_datagrams, send_run, stamp_arrivals,
 };
+pub(crate) use driftline_locality::{prefetch, prefetch_bytes, prefetch_front};
 pub(crate) use self::heap::{keep_freed_memory, return_freed_memory, suit_heap_to};
 pub(crate) use self::last_datagrams::LastDatagrams;
 pub(crate) use self::stack::last_stack_of;

@@ -3,6 +3,7 @@
 //! Any part may read the table. Every change goes through a method here, which keeps the budget and
 //! the indexes in step.
 
+use driftline_locality::Table;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::ops::Deref;
@@ -18,7 +19,6 @@ use crate::driver::Effect;
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::restless::Restless;
 use crate::stream::Address;
-use crate::table::Table;
 use crate::time::Time;
 use crate::timing::NAME_LAG;
 use crate::trails::Trails;

@@ -1,6 +1,7 @@
 //! What becomes of a reference's frame: it is served, throttled or parked, or told where to look.
 
 use super::absent::{Parked, Tombstone};
+use super::holder::Holder;
 use super::inboxes::Inboxes;
 use super::throttle::Throttle;
 use crate::budget::Account;
@@ -12,6 +13,10 @@ use crate::stream::{Address, Party};
 use crate::wire::*;
 
 impl Inboxes {
+    pub fn fetch(&self, inbox: InboxId) -> Option<&Holder> {
+        self.holders.fetch(&inbox)
+    }
+
     pub fn on_message(
         &mut self,
         cx: &mut Context,

@@ -27,6 +27,11 @@ impl Turns {
         called.chain(self.waiting.iter().copied()).collect()
     }
 
+    pub fn prefetch_parts(&self) {
+        driftline_locality::prefetch_front(&self.waiting);
+        driftline_locality::prefetch_bytes(self.called.as_ptr().cast(), self.called.capacity().min(1));
+    }
+
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty() && self.called.is_empty()
     }

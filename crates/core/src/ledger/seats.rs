@@ -15,6 +15,11 @@ pub(crate) struct Seats {
 }
 
 impl Seats {
+    /// Begins to load as many as most inboxes have.
+    pub fn prefetch(&self) {
+        driftline_locality::prefetch_first(&self.seats, 2);
+    }
+
     pub fn len(&self) -> usize {
         self.seats.len()
     }

@@ -6,6 +6,7 @@
 //! causes no error, however long it takes. So may another thread of a blocked process, so only the streams that the
 //! waiting thread itself reads are stuck.
 
+use driftline_locality::Table;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::budget::{Account, Held};
@@ -17,7 +18,6 @@ use crate::ledger::Ledger;
 use crate::limits::WRITE_OVERHEAD_BYTES;
 use crate::process_record::{Process, Task};
 use crate::reference::Reference;
-use crate::table::Table;
 use crate::time::Time;
 use crate::timing::SWEEP;
 use crate::wire::ToReference;

@@ -6,6 +6,7 @@ mod opening;
 mod resolved;
 mod standstills;
 
+use driftline_locality::Table;
 use std::mem::take;
 
 use self::calls::{Calls, Shared};
@@ -19,8 +20,8 @@ use crate::endpoints::Endpoints;
 use crate::id::{InboxId, ProcessId};
 use crate::process_record::{Description, Hold, Parked, Pending, Process, Stage, Task};
 use crate::stream::Grant;
-use crate::table::Table;
 use crate::time::Time;
+use crate::wire::Message;
 use crate::view::ProcessView;
 
 /// The processes of a node, and the endpoints that they hold.
@@ -39,6 +40,23 @@ impl Processes {
 
     pub fn get(&self, id: ProcessId) -> Option<&Process> {
         self.processes.get(&id).map(Box::as_ref)
+    }
+
+    /// Begins to load what the message will touch, so that those reads do not wait for each other.
+    pub fn prefetch_for(&self, message: &Message) {
+        let Endpoints { inboxes, references, .. } = &self.endpoints;
+        let (inbox, reference) = match *message {
+            // Most inboxes have the one reader that they were made with, and it waits here.
+            Message::ToInbox { inbox, .. } => (Some(inbox), inbox.first_reference(Direction::Read)),
+            Message::ToReference { to, .. } => (None, to.reference),
+            _ => return,
+        };
+        references.prefetch(reference);
+        let holder = inbox.and_then(|inbox| inboxes.fetch(inbox));
+        let reference = references.fetch(reference);
+        holder.inspect(|it| it.prefetch_parts());
+        reference.inspect(|it| it.prefetch_parts());
+        reference.and_then(|it| it.owner).inspect(|owner| self.processes.prefetch(owner));
     }
 
     pub fn start(&mut self, id: ProcessId, account: Account) {
@@ -364,6 +382,7 @@ impl Processes {
 
     fn with(&mut self, cx: &mut Context, id: ProcessId, work: impl FnOnce(&mut Calls)) {
         let Some(process) = self.processes.get_mut(&id) else { return };
+        if driftline_locality::x(16) { driftline_locality::prefetch(&**process); process.calls.prefetch(); process.descriptors.prefetch(); }
         work(&mut Calls {
             id,
             process,

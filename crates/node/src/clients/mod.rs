@@ -89,6 +89,10 @@ impl Clients {
         self.commons.accounts.borrow_mut().replies.tell(record);
     }
 
+    pub fn prefetch(&self) {
+        driftline_locality::prefetch(&self.commons.accounts);
+    }
+
     pub fn register(&self, programs: &mut Programs) {
         let [launch, restore] = [Guest::launch, Guest::restore].map(|make| {
             let commons = self.commons.clone();

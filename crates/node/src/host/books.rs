@@ -112,6 +112,10 @@ impl Entry {
         Self { meter: Meter::new(), writes: VecDeque::new(), timed_write: None, frozen_at: None }
     }
 
+    pub fn prefetch(&self) {
+        driftline_locality::prefetch_front(&self.writes);
+    }
+
     pub fn on_frozen(&mut self) {
         self.frozen_at = Some(Instant::now());
     }
@@ -139,7 +143,7 @@ impl Host {
         let arriving = self.moves.arrivals().filter(|it| it.passport.stands_for_a_program());
         let unmeasured = arriving.count() as u32;
         let mut load = NodeLoad { machine: sample.machine, unmeasured, ..NodeLoad::default() };
-        for (id, process) in &self.processes {
+        for (id, process) in self.processes.iter() {
             if let Some((its, _)) = sample.programs.get(id) {
                 load.programs.used_millicores += its.used_millicores;
                 load.programs.demand_millicores += its.demand_millicores;

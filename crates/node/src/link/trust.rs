@@ -62,7 +62,7 @@ impl Links {
         self.pending.drop_handshakes();
         let (trust, mut distrusted) = (&self.pending.us.trust, Vec::new());
         peers.review(&trust.revoked, SystemTime::now());
-        for (&peer, link) in &self.links {
+        for (&peer, link) in self.links.iter() {
             let Some(open) = &link.open else { continue };
             let (certificate, is_trusted) = match &open.carrier {
                 Carrier::Channel(_) => (self.channels.standing(peer))

@@ -10,9 +10,11 @@ use std::ops::{Index, IndexMut};
 
 use rustc_hash::FxBuildHasher;
 
+use crate::prefetch;
+
 const SLOTS_MIN: usize = 8;
 
-pub(crate) struct Table<K, V> {
+pub struct Table<K, V> {
     /// A power of two of them, or none. No free slot lies between an entry and its `home`.
     slots: Vec<Option<(K, V)>>,
     len: usize,
@@ -27,6 +29,15 @@ impl<K, V> Default for Table<K, V> {
 impl<K: Copy + Eq + Hash, V> Table<K, V> {
     pub fn len(&self) -> usize {
         self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// Begins to load the place at which a lookup of the key starts.
+    pub fn prefetch(&self, key: &K) {
+        self.slots.get(self.home(key)).inspect(|&slot| prefetch(slot));
     }
 
     pub fn contains_key(&self, key: &K) -> bool {
@@ -69,7 +80,7 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
         removed.map(|(_, value)| value)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> + Clone {
         self.slots.iter().flatten().map(|(key, value)| (key, value))
     }
 
@@ -118,6 +129,13 @@ impl<K: Copy + Eq + Hash, V> Table<K, V> {
             let (Ok(at) | Err(at)) = self.find(&key);
             self.slots[at] = Some((key, value));
         }
+    }
+}
+
+impl<K: Copy + Eq + Hash, V> Table<K, Box<V>> {
+    /// As `get`, and begins to load all of the value.
+    pub fn fetch(&self, key: &K) -> Option<&V> {
+        self.get(key).map(Box::as_ref).inspect(|&value| prefetch(value))
     }
 }
 
