@@ -167,6 +167,12 @@ impl Process {
         Self { account, ..Self::default() }
     }
 
+    pub fn prefetch(&self) {
+        driftline_locality::prefetch(self);
+        self.calls.prefetch();
+        self.descriptors.prefetch();
+    }
+
     pub fn add(&mut self, description: Description) -> Descriptor {
         let descriptor = Descriptor(self.next_descriptor);
         self.next_descriptor = self.next_descriptor.wrapping_add(1);

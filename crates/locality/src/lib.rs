@@ -10,6 +10,3 @@ mod table;
 pub use prefetch::{prefetch, prefetch_bytes, prefetch_first, prefetch_front};
 pub use recycler::Recycler;
 pub use table::Table;
-
-pub static X: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0); //XX
-#[inline] pub fn x(bit: u32) -> bool { X.load(std::sync::atomic::Ordering::Relaxed) & bit != 0 } //XX

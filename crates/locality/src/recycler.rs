@@ -2,13 +2,13 @@
 //!
 //! `malloc` finds the next free block by reading the last, and `free` reads the size that lies before a block. After
 //! a sleep each of those reads misses the cache, and a write makes a dozen allocations. A shelf lists its blocks in
-//! one line of its own, so they can all be prefetched, and neither call has to touch them.
+//! one line of its own, so neither call has to touch them. `journal/what-a-cold-turn-costs.md` has the gain.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
-use std::ptr::{self, null_mut};
+use std::ptr;
 
-use crate::{prefetch, prefetch_bytes};
+use crate::prefetch;
 
 /// The sizes of blocks differ by this much, as glibc's do, so rounding up to them costs no memory.
 const STEP_BYTES: usize = 16;
@@ -27,10 +27,7 @@ struct Shelf {
     blocks: [Cell<*mut u8>; BLOCKS],
 }
 
-#[derive(Default)]
-struct Shelves { small: [Shelf; SHELVES], large: [Cell<(*mut u8, usize)>; 4] }
-
-thread_local!(static OWN: Cell<Option<&'static Shelves>> = const { Cell::new(None) });
+thread_local!(static OWN: Cell<Option<&'static [Shelf; SHELVES]>> = const { Cell::new(None) });
 
 impl Recycler {
     /// Gives this thread its shelves. They hold 16 KiB at most, and are never freed.
@@ -38,18 +35,9 @@ impl Recycler {
         OWN.set(OWN.get().or_else(|| Some(Box::leak(Box::default()))));
     }
 
-    /// Begins to load the blocks that this thread will be given next.
+    /// Begins to load this thread's shelves.
     pub fn prefetch() {
-        let Some(shelves) = OWN.get() else { return };
-        if crate::x(1) { prefetch(shelves); }
-    }
-    pub fn prefetch_blocks() {
-        let Some(shelves) = OWN.get() else { return };
-        if !crate::x(2) { return }
-        for (number, Shelf { len, blocks }) in shelves.small.iter().enumerate() {
-            let block = blocks[len.get().saturating_sub(1).min(BLOCKS - 1)].get();
-            if number < 7 { prefetch_bytes(block, 1); prefetch_bytes(block.wrapping_add(block_layout(number).size() - 1), 1); }
-        }
+        OWN.get().inspect(|&shelves| prefetch(shelves));
     }
 }
 
@@ -63,7 +51,6 @@ fn shelf_for(layout: Layout) -> Option<usize> {
 fn block_layout(shelf: usize) -> Layout {
     Layout::from_size_align(SMALLEST_BYTES + shelf * STEP_BYTES, STEP_BYTES).expect("it is small")
 }
-fn is_large(l: Layout) -> bool { l.align() <= 16 && (265..17000).contains(&l.size()) && crate::x(4) }
 
 // SAFETY: whatever fits a shelf is taken from the system and given back with that shelf's layout, on every thread, so
 // its blocks can stand in for each other. A block on a shelf has been freed, and leaves the shelf as it is handed out.
@@ -71,38 +58,26 @@ unsafe impl GlobalAlloc for Recycler {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let number = shelf_for(layout);
-        if let Some((shelves, number)) = OWN.get().filter(|_| crate::x(1)).zip(number)
-            && let Shelf { len, blocks } = &shelves.small[number]
+        if let Some((shelves, number)) = OWN.get().zip(number)
+            && let Shelf { len, blocks } = &shelves[number]
             && let Some(last) = len.get().checked_sub(1)
         {
             len.set(last);
             return blocks[last].get();
-        }
-        if let Some(s) = OWN.get() && is_large(layout) && let Some(at) = s.large.iter().position(|it| (layout.size()..layout.size() + layout.size()/8).contains(&it.get().1)) {
-            let p = s.large[at].get().0;
-            for i in at..3 { s.large[i].set(s.large[i+1].get()) }
-            s.large[3].set((null_mut(), 0));
-            return p;
         }
         // SAFETY: neither layout is empty.
         unsafe { System.alloc(number.map_or(layout, block_layout)) }
     }
 
     #[inline]
-    unsafe fn dealloc(&self, mut block: *mut u8, layout: Layout) {
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let number = shelf_for(layout);
-        if let Some((shelves, number)) = OWN.get().filter(|_| crate::x(1)).zip(number)
-            && let Shelf { len, blocks } = &shelves.small[number]
+        if let Some((shelves, number)) = OWN.get().zip(number)
+            && let Shelf { len, blocks } = &shelves[number]
             && let Some(place) = blocks.get(len.get())
         {
             len.update(|len| len + 1);
             return place.set(block);
-        }
-        if let Some(s) = OWN.get() && is_large(layout) {
-            let mut it = (block, layout.size());
-            for p in &s.large { it = p.replace(it) }
-            if it.0.is_null() { return }
-            block = it.0;
         }
         // SAFETY: the system has given it with this layout.
         unsafe { System.dealloc(block, number.map_or(layout, block_layout)) }
@@ -112,7 +87,7 @@ unsafe impl GlobalAlloc for Recycler {
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: our caller makes the same promises, and only the new block is written.
         unsafe {
-            if shelf_for(layout).is_none() && !is_large(layout) {
+            if shelf_for(layout).is_none() {
                 return System.alloc_zeroed(layout);
             }
             let block = self.alloc(layout);
@@ -142,5 +117,55 @@ unsafe impl GlobalAlloc for Recycler {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    #[global_allocator]
+    static ALLOCATOR: Recycler = Recycler;
+
+    #[test]
+    fn blocks_keep_their_bytes_while_they_grow_shrink_and_change_threads() {
+        let mut vectors = vec![Vec::<u8>::new(); 64];
+        for round in 0..20_u64 {
+            let churn = || {
+                (round % 2 == 0).then(Recycler::start);
+                for step in 0..5_000 {
+                    let draw = xxh3_64(&(round << 32 | step).to_le_bytes()) as usize;
+                    let (at, length) = (draw % vectors.len(), (draw >> 8) % 400);
+                    let vector = &mut vectors[at];
+                    assert!(vector.iter().all(|&byte| byte == at as u8));
+                    if draw >> 20 & 3 == 0 {
+                        *vector = vec![0; length];
+                        assert!(vector.iter().all(|&byte| byte == 0));
+                        vector.clear();
+                    }
+                    vector.resize(length, at as u8);
+                    vector.shrink_to_fit();
+                }
+            };
+            std::thread::scope(|scope| scope.spawn(churn).join().unwrap());
+        }
+    }
+
+    #[test]
+    fn a_freed_block_is_shelved_unless_it_is_large_or_strictly_aligned() {
+        Recycler::start();
+        let shelved = || OWN.get().unwrap().iter().map(|it| it.len.get()).sum::<usize>();
+        let small = Box::new([1_u8; 100]);
+        let (address, before) = (small.as_ptr(), shelved());
+        drop(std::hint::black_box(small));
+        assert_eq!(shelved(), before + 1);
+        assert_eq!(Box::leak(Box::new([2_u8; 104])).as_ptr(), address);
+
+        let aligned = std::hint::black_box(Box::<Shelf>::default());
+        assert!(ptr::from_ref(&*aligned).is_aligned());
+        drop((aligned, std::hint::black_box(vec![1_u8; 1_000])));
+        assert_eq!(shelved(), before);
     }
 }

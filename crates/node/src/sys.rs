@@ -18,10 +18,10 @@ use socket2::SockAddr;
 pub(crate) use self::datagrams::{
     Received, receive_datagrams, send_datagrams, send_run, stamp_arrivals,
 };
-pub(crate) use driftline_locality::{prefetch, prefetch_bytes, prefetch_front};
 pub(crate) use self::heap::{keep_freed_memory, return_freed_memory, suit_heap_to};
 pub(crate) use self::last_datagrams::LastDatagrams;
 pub(crate) use self::stack::last_stack_of;
+pub(crate) use driftline_locality::{prefetch, prefetch_bytes, prefetch_front};
 
 /// Asks to run sooner on waking, and for less long at a time. It gains no share of the CPU, needs no
 /// privilege, and is not inherited. Linux before 6.12 ignores it. From then on, what the thread starts

@@ -29,7 +29,6 @@ impl Turns {
 
     pub fn prefetch_parts(&self) {
         driftline_locality::prefetch_front(&self.waiting);
-        driftline_locality::prefetch_bytes(self.called.as_ptr().cast(), self.called.capacity().min(1));
     }
 
     pub fn is_empty(&self) -> bool {

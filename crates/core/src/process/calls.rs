@@ -592,7 +592,7 @@ impl Calls<'_> {
 
     fn half(&self, descriptor: Descriptor, direction: Direction) -> Result<ReferenceId, CallError> {
         let half = self.process.description(descriptor)?.half(direction);
-        half.filter(|&id| if driftline_locality::x(16) { self.endpoints.references.fetch(id).is_some() } else { self.endpoints.references.get(id).is_some() })
+        half.filter(|&id| self.endpoints.references.fetch(id).is_some())
             .ok_or(CallError::BadDescriptor(descriptor))
     }
 

@@ -21,8 +21,8 @@ use crate::id::{InboxId, ProcessId};
 use crate::process_record::{Description, Hold, Parked, Pending, Process, Stage, Task};
 use crate::stream::Grant;
 use crate::time::Time;
-use crate::wire::Message;
 use crate::view::ProcessView;
+use crate::wire::Message;
 
 /// The processes of a node, and the endpoints that they hold.
 #[derive(Default)]
@@ -382,7 +382,7 @@ impl Processes {
 
     fn with(&mut self, cx: &mut Context, id: ProcessId, work: impl FnOnce(&mut Calls)) {
         let Some(process) = self.processes.get_mut(&id) else { return };
-        if driftline_locality::x(16) { driftline_locality::prefetch(&**process); process.calls.prefetch(); process.descriptors.prefetch(); }
+        process.prefetch();
         work(&mut Calls {
             id,
             process,

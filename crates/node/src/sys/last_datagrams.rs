@@ -8,11 +8,12 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use memmap2::MmapMut;
 use rustc_hash::FxHashMap;
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, WaitOptions};
 
-const STACK_WORDS: usize = 4 << 10;
+const STACK_BYTES: usize = 64 << 10;
 
 /// Each datagram and its receiver, by any number.
 type Table = FxHashMap<u64, (SocketAddr, Box<[u8]>)>;
@@ -22,7 +23,8 @@ pub(crate) struct LastDatagrams {
     /// The sender wakes when this closes.
     alive: PipeWriter,
     sender: Pid,
-    _stack: Vec<u128>,
+    /// In the heap it could be in a huge page, and so take memory though never touched.
+    _stack: MmapMut,
 }
 
 /// All that the sender uses.
@@ -39,8 +41,8 @@ impl LastDatagrams {
     pub fn start(ip: IpAddr) -> io::Result<Self> {
         let (ended, alive) = io::pipe()?;
         let shared = Arc::new(Shared { table: Mutex::default(), ended, ip });
-        let mut stack = Vec::<u128>::with_capacity(STACK_WORDS);
-        let top = stack.spare_capacity_mut().as_mut_ptr_range().end.cast();
+        let mut stack = MmapMut::map_anon(STACK_BYTES)?;
+        let top = stack.as_mut_ptr_range().end.cast();
         let argument = Arc::as_ptr(&shared).cast_mut().cast();
         // SAFETY: `drop` waits for the sender before it frees the stack and `shared`. The sender starts
         // with every signal blocked, so none of the daemon's handlers ever runs in it.
