@@ -17,3 +17,6 @@ The tests' sandbox starts every command with all signals at their default action
 **Tests.** The four pass with SIGINT ignored. Each of the six things that `nothing_piles_up` counts was made to leak in the daemon, and the test named it.
 
 **Cost.** None.
+
+**A later one.** `campaigns::nothing_piles_up` also checks that each thing it watches is counted at all, and did so by its four early samples. It failed once with "nothing counts tombstones".
+In three runs of its workload, one of them of an unchanged build, 4, 6 and 8 of 16 samples found no tombstone, so four in a row come about once in fifty runs. That check now takes all 16 samples. The check for leaks is the same.

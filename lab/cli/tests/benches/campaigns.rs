@@ -90,7 +90,8 @@ fn nothing_piles_up() {
     let leaks = keys.into_iter().filter_map(|key| {
         let sample = |index| number(&report, &format!("/trend/{index}/{key}"));
         let (early, late) = ((1..5).map(sample).max()?, (12..16).map(sample).min()?);
-        assert!(early > 0, "nothing counts {key}");
+        // On an idle machine, a tombstone is gone so soon that half of the samples find none.
+        assert!((0..16).map(sample).any(|count| count > 0), "nothing counts {key}");
         (late > early * 5 / 4 + slack).then(|| format!("{key} grew from {early} to {late}"))
     });
     assert_eq!(leaks.collect::<Vec<_>>(), [""; 0]);
