@@ -229,7 +229,14 @@ async fn outliving_a_sharer(rig: &Rig, near: &Node, far: &Node) -> Stream {
         rig.0.resume(0);
     });
     assert_eq!(cause(read), Cause::Disconnected);
-    assert_eq!(near.wait(&[(from.as_ref(), Interest::Loss)], None).await.unwrap(), [0]);
+    let patience = Some(Duration::from_secs(20));
+    if near.wait(&[(from.as_ref(), Interest::Loss)], patience).await.unwrap().is_empty() {
+        // Nothing shows that a claim has left its node. This one has not, so no byte was set aside.
+        assert_eq!(from.receive(9).await.unwrap().unwrap().data, "twoend");
+        rig.0.restart(1).unwrap();
+        let far = Node::connect_at(rig.socket(1)).await.unwrap();
+        return Box::pin(outliving_a_sharer(rig, near, &far)).await;
+    }
     assert_eq!(from.status().await.unwrap().set_aside, 1);
     assert_eq!(from.receive(3).await.unwrap().unwrap().data, "end");
     to.close().await.unwrap();

@@ -482,11 +482,14 @@ fn nor_does_a_later_crash_of_the_first_process_here_or_after_a_move() {
 fn nor_does_that_crash_on_a_node_that_is_not_root() {
     let rig = without_root();
     let service = Service::forking(&rig);
-    let mut slow = service.call("fill and crash");
-    eventually("it has closed it", || rig.path().join("filled").exists());
-    // The server takes this only after that child's death.
-    assert_eq!(finish_echo(service.call("echo"), "on"), "on");
-    let ending = io::copy(&mut slow, &mut io::sink());
+    // One answer is spared if the node happens to look for closed connections just between the two.
+    let ending = (0..5).try_for_each(|_| {
+        let mut slow = service.call("fill and crash");
+        eventually("it has closed it", || fs::remove_dir(rig.path().join("filled")).is_ok());
+        // The server takes this only after that child's death.
+        assert_eq!(finish_echo(service.call("echo"), "on"), "on");
+        io::copy(&mut slow, &mut io::sink()).map(drop)
+    });
     service.stop();
     ending.expect("a whole answer ends cleanly");
 }
