@@ -64,7 +64,8 @@ pub trait Original: Read + Write {
     fn release(&mut self) -> io::Result<()>;
 
     /// The process and the id of every held thread and zombie, each after the first of its process. It
-    /// must fail if one has rights that its user lacks, as the memory of all of them will be read.
+    /// must fail if one has rights that its user lacks, as the memory of all of them will be read. While the program
+    /// runs the list is only a guess.
     fn threads(&mut self) -> io::Result<Vec<(i32, i32)>>;
 
     /// Whether a signal has stopped the process of this held thread.
@@ -109,6 +110,11 @@ pub trait Original: Read + Write {
 pub trait Site: Read + Write {
     /// Answers any call of the twin's that a seccomp filter has reported. It must not wait, nor reap.
     fn answer_calls(&mut self);
+
+    /// For work that need not wait for the last stop. The twin has all that a round has brought.
+    fn end_round(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Opens a regular file of the twin's user, although its mode forbids that. The path is another node's word.
     fn open_as_owner(&mut self, _path: &Path, _flags: i32) -> io::Result<OwnedFd> {

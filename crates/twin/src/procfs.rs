@@ -44,6 +44,10 @@ pub fn area(line: &str) -> Option<(std::ops::Range<u64>, u64)> {
 /// What CRIU calls an open file that it is not to open itself.
 pub fn known_as(info: &str, inode: u64) -> String {
     let mount = field(info, "mnt_id:").and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
+    known_by_mount(mount, inode)
+}
+
+pub fn known_by_mount(mount: u64, inode: u64) -> String {
     format!("file[{mount:x}:{inode:x}]")
 }
 

@@ -15,7 +15,7 @@ use rustix::process::{Pid, WaitId, WaitIdOptions, WaitOptions, waitid, waitpid};
 
 use crate::injection::Injector;
 use crate::procfs::duplicate;
-use crate::script::{self, Argument, Data, Outcome, Running, Script};
+use crate::script::{self, Data, Outcome, Running, Script};
 use crate::trace::{CALL_STOP, Registers, Thread};
 use crate::{Site, args};
 
@@ -160,17 +160,20 @@ impl Puppets {
         Ok(())
     }
 
-    /// Returns the one number that the process still has then.
-    pub(crate) fn close_all_but_channel(
+    /// As `send`, but the process first closes all that it has. So the files get the numbers from zero on, and it
+    /// has only one more, which is no higher than the number that is returned.
+    pub(crate) fn send_instead(
         &self,
         process: Thread,
+        files: &[BorrowedFd],
         script: &mut Script,
-    ) -> io::Result<i32> {
-        // The other end has a lower number, so this one is not zero.
-        let &[_, end] = self.channels.get(&process).ok_or(Errno::SRCH)?;
-        script.call(libc::SYS_close_range, args![0, end - 1, 0]);
-        script.call(libc::SYS_close_range, args![end + 1, i32::MAX, 0]);
-        Ok(end)
+    ) -> io::Result<(Parcel, i32)> {
+        let &[near, far] = self.channels.get(&process).ok_or(Errno::SRCH)?;
+        let aside = (far + 1).max(files.len() as i32);
+        script.call(libc::SYS_dup3, args![far, aside, 0]);
+        script.call(libc::SYS_close_range, args![0, aside - 1, 0]);
+        script.call(libc::SYS_close_range, args![aside + 1, i32::MAX, 0]);
+        Ok((Parcel::send(process, [near, aside], files, script)?, aside))
     }
 
     /// Sends the process these descriptors, and has the script receive them. That must be the next which it runs.
@@ -180,22 +183,7 @@ impl Puppets {
         files: &[BorrowedFd],
         script: &mut Script,
     ) -> io::Result<Parcel> {
-        let &[near, far] = self.channels.get(&process).ok_or(Errno::SRCH)?;
-        let sender = duplicate(process.0, near)?;
-        let send = |files: &[BorrowedFd]| {
-            let mut space =
-                vec![MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(files.len()))];
-            let mut control = SendAncillaryBuffer::new(&mut space);
-            control.push(SendAncillaryMessage::ScmRights(files));
-            sendmsg(&sender, &[IoSlice::new(&[])], &mut control, SendFlags::DONTWAIT)?;
-            let size = HEAD_BYTES + size_of_val(files);
-            let (control, message) =
-                (script.room(size), script.words(&[0, 0, 0, 0, 0, size as u64, 0]));
-            script.point(message.at(std::mem::offset_of!(libc::msghdr, msg_control)), control);
-            script.call(libc::SYS_recvmsg, args![far, message, libc::MSG_DONTWAIT]);
-            Ok((control, files.len()))
-        };
-        files.chunks(PASSED_MAX).map(send).collect::<io::Result<_>>().map(Parcel)
+        Parcel::send(process, *self.channels.get(&process).ok_or(Errno::SRCH)?, files, script)
     }
 
     pub(crate) fn processes(&self) -> impl Iterator<Item = Thread> {
@@ -262,9 +250,28 @@ impl Wave {
 }
 
 impl Parcel {
-    /// Their numbers, for later calls of the same script.
-    pub fn arguments(&self) -> Vec<Argument> {
-        self.places().map(Data::load).collect()
+    /// The process has the ends of its channel under these numbers: the first now, and the second when the script runs.
+    fn send(
+        process: Thread,
+        [near, far]: [i32; 2],
+        files: &[BorrowedFd],
+        script: &mut Script,
+    ) -> io::Result<Self> {
+        let sender = duplicate(process.0, near)?;
+        let send = |files: &[BorrowedFd]| {
+            let mut space =
+                vec![MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(files.len()))];
+            let mut control = SendAncillaryBuffer::new(&mut space);
+            control.push(SendAncillaryMessage::ScmRights(files));
+            sendmsg(&sender, &[IoSlice::new(&[])], &mut control, SendFlags::DONTWAIT)?;
+            let size = HEAD_BYTES + size_of_val(files);
+            let (control, message) =
+                (script.room(size), script.words(&[0, 0, 0, 0, 0, size as u64, 0]));
+            script.point(message.at(std::mem::offset_of!(libc::msghdr, msg_control)), control);
+            script.call(libc::SYS_recvmsg, args![far, message, libc::MSG_DONTWAIT]);
+            Ok((control, files.len()))
+        };
+        files.chunks(PASSED_MAX).map(send).collect::<io::Result<_>>().map(Self)
     }
 
     /// Fails unless all have come.

@@ -114,9 +114,8 @@ impl Source {
     pub fn copy_ahead(&mut self, original: &mut impl Original) -> io::Result<()> {
         if self.state.is_none() {
             // This spares the stop the opening of most events.
-            self.witness
-                .iter_mut()
-                .for_each(|it| it.watch(Thread(self.root).siblings().into_iter()));
+            let threads = original.threads()?;
+            self.witness.iter_mut().for_each(|it| it.watch(threads.iter().map(|it| Thread(it.1))));
             self.stop_briefly(original, |it, original| {
                 it.learn_changes(original)?;
                 it.find_shy(original);

@@ -78,7 +78,7 @@ impl Twin {
                     site.read_exact(bytes)?;
                     memory.write(&pages, bytes)?;
                 }
-                Order::Confirm => answer(site, &Ok(()))?,
+                Order::Confirm => site.end_round().and_then(|()| answer(site, &Ok(())))?,
                 Order::Finish => self.moment = Some(wire::receive(site)?),
             }
         }

@@ -358,7 +358,20 @@ impl Thread {
         unsafe { self.transfer(libc::SYS_process_vm_readv, places, &raw mut *into) }
     }
 
-    /// The reverse, for places that it may write.
+    /// Reads from this address until the first page that the held thread cannot read, and so many bytes at most.
+    pub fn gather_some(self, address: u64, most: usize) -> Vec<u8> {
+        let mut bytes = Vec::<u8>::with_capacity(most);
+        let [ours, theirs] = [bytes.as_mut_ptr() as u64, address].map(|it| [it, most as u64]);
+        // SAFETY: each array is an `iovec`, and the kernel says how much of the room it has filled.
+        unsafe {
+            let call = libc::SYS_process_vm_readv;
+            let count = libc::syscall(call, self.0, &ours, 1_u64, &theirs, 1_u64, 0_u64);
+            bytes.set_len(count.max(0) as usize);
+        }
+        bytes
+    }
+
+    /// The reverse of `gather`, for places that it may write.
     pub fn scatter(self, places: impl Iterator<Item = Range<u64>>, bytes: &[u8]) -> io::Result<()> {
         // SAFETY: the kernel only reads that slice.
         unsafe { self.transfer(libc::SYS_process_vm_writev, places, bytes) }

@@ -12,7 +12,7 @@ use std::ffi::CString;
 use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
-use std::os::fd::{AsRawFd, FromRawFd};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use libc::*;
@@ -56,6 +56,8 @@ pub(crate) struct Witness {
     events: BTreeMap<Thread, Event>,
     /// Opening the machine's first event waits for every processor, which must not happen in a stop.
     pub first: File,
+    /// So does unmounting this, and the program may need its tracer meanwhile.
+    _tracing: OwnedFd,
 }
 
 /// What the threads of a process may have done between two stops.
@@ -81,11 +83,12 @@ struct Event {
 impl Witness {
     pub fn new() -> io::Result<Self> {
         let (tracing, path) = (mount_detached("tracefs", &[])?, "events/raw_syscalls/sys_enter/id");
-        let id = File::from(rustix::fs::openat(tracing, path, OFlags::CLOEXEC, Mode::empty())?);
+        let id = File::from(rustix::fs::openat(&tracing, path, OFlags::CLOEXEC, Mode::empty())?);
         let tracepoint = io::read_to_string(id)?.trim().parse().map_err(io::Error::other)?;
         let tests = HARMLESS.iter().map(|it| format!("id != {it}"));
         let filter = CString::new(Vec::from_iter(tests).join(" && "))?;
-        Ok(Self { tracepoint, filter, events: BTreeMap::new(), first: open_event(tracepoint, 0)? })
+        let first = open_event(tracepoint, 0)?;
+        Ok(Self { tracepoint, filter, events: BTreeMap::new(), first, _tracing: tracing })
     }
 
     /// The thread must be held, so each call that was recorded has also ended.

@@ -128,7 +128,8 @@ impl LockTable<'_> {
     /// Whether the list may have a lock on the file that no other program is seen to hold.
     fn lists_one_on(&self, mapping: &Mapping) -> bool {
         let (Some(list), file) = (self.list(), mapping.identity()) else { return true };
-        let mut on_it = list.lines().filter_map(parse).filter(|(_, locked)| *locked == file);
+        let mut on_it =
+            lines_about(list, &file).filter_map(parse).filter(|(_, locked)| *locked == file);
         on_it.any(|(taker, _)| !self.proc.has_descriptor_with_lock(taker, &file))
     }
 
@@ -137,10 +138,7 @@ impl LockTable<'_> {
     fn hides_one_on(&self, mapping: &Mapping) -> bool {
         let (path, file) = (mapping.path, mapping.identity());
         // No other lock can be beside an exclusive one.
-        let mut exclusive = self
-            .list()
-            .unwrap_or_default()
-            .lines()
+        let mut exclusive = lines_about(self.list().unwrap_or_default(), &file)
             .filter(|it| it.contains("FLOCK") && it.contains("WRITE"));
         if self.proc.is_machines || exclusive.any(|line| parse(line).is_some_and(|it| it.1 == file))
         {
@@ -157,6 +155,11 @@ impl LockTable<'_> {
         };
         is_locked() == Some(true)
     }
+}
+
+/// A busy machine has thousands of others, and the program may be waiting for its warden.
+fn lines_about<'a>(list: &'a str, file: &str) -> impl Iterator<Item = &'a str> {
+    list.lines().filter(move |line| line.contains(file))
 }
 
 /// The taker and the file of a lock that belongs to an open file.

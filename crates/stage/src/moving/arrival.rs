@@ -17,6 +17,7 @@ use super::clocks::Clocks;
 use super::criu::Criu;
 use super::holdings::field;
 use super::images::Images;
+use super::inventory::Inventory;
 use super::past::Past;
 use super::transfer::{Part, Tunnel, Wait};
 use super::{file_table, holdings, signals, uncarried};
@@ -89,7 +90,8 @@ impl Warden {
         tree.guards.clone().remove(&mut self.threads)?;
         let threads = Vec::from_iter(self.cell.threads()?);
         portrait.restore(&threads, &mut |it, script| self.threads.ask(it, script))?;
-        self.settle(tree, &inodes, library).map(|()| self.adopt_root(tree.root, group))
+        let inventory = self.take_inventory()?;
+        self.settle(tree, &inventory, &inodes, library).map(|()| self.adopt_root(tree.root, group))
     }
 
     /// Fails unless a program with these needs may be here. Returns the most memory that it may take, and
@@ -154,10 +156,11 @@ impl Warden {
     pub(crate) fn settle(
         &mut self,
         tree: &Tree,
+        inventory: &Inventory,
         inodes: &Inodes,
         library: Option<Installed>,
     ) -> io::Result<()> {
-        tree.readings.inventory.check_kept_in(&self.take_inventory()?)?;
+        tree.readings.inventory.check_kept_in(inventory)?;
         self.user.with_file_rights(|| inodes.attributes.give_to_nameless())?;
         if let Some((scratch, library)) = self.scratch.as_ref().zip(library) {
             self.past = Past::resume(tree, &inodes.times, &mut self.threads, scratch, &self.user)?;

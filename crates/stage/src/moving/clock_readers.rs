@@ -3,8 +3,8 @@
 //! A signal may have interrupted one there. Only the frame that the kernel has put on its stack shows that.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::sync::LazyLock;
-use std::{fs, iter};
 
 use driftline_twin::{Script, args};
 
@@ -80,9 +80,7 @@ pub(crate) fn was_interrupted_reading(thread: Thread, threads: &mut Threads) -> 
 
 /// By their addresses.
 fn frames_above(thread: Thread, stack: u64) -> BTreeMap<u64, Frame> {
-    let mut bytes = vec![0; HANDLER_BYTES_MAX];
-    // This copies up to the end of the stack, and then fails.
-    thread.gather(iter::once(stack..stack.saturating_add(bytes.len() as u64)), &mut bytes).ok();
+    let bytes = thread.gather_some(stack, HANDLER_BYTES_MAX);
     let frame = |offset: usize| {
         let address = stack + offset.checked_sub(8 * SEGMENTS)? as u64;
         let frame: Frame = thread.words(address)?;

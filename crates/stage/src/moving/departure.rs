@@ -13,7 +13,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
-use driftline_twin::{Portrait, ReaderlessPipes};
+use driftline_twin::{Portrait, ReaderlessPipes, Script, ask_usages};
 use rustix::event::PollFlags;
 use rustix::fs::{Mode, OFlags, open, statfs, syncfs};
 use rustix::process::Pid;
@@ -207,12 +207,20 @@ impl Warden {
 
     fn take_readings(&mut self) -> io::Result<Readings> {
         let processes = Vec::from_iter(self.cell.processes()?);
+        // Each script costs several stops of every thread, so both questions share one.
+        let (mut script, held) = (Script::default(), self.threads.all_held());
+        let (usages, has_news) = (ask_usages(&mut script), JobControl::ask_for_news(&mut script));
+        let outcomes = self.threads.ask_all(&held, &script)?;
+        let answers = || held.iter().copied().zip(&outcomes);
+        let with_news = Vec::from_iter(answers().filter(|it| has_news(it.1)).map(|it| it.0));
         Ok(Readings {
             stdin: self.stdin.place(processes.iter().copied()),
             start_times: self.births.start_times(&mut self.cell)?,
-            processor_time: self.past.processor_time(&mut self.threads)?,
+            processor_time: self
+                .past
+                .processor_time(answers().map(|(it, done)| (it, usages(done)))),
             pipe_numbers: self.past.pipe_numbers(processes.into_iter()),
-            job_control: JobControl::of(&mut self.threads)?,
+            job_control: JobControl::of(&mut self.threads, &with_news)?,
             inventory: self.take_inventory()?,
         })
     }

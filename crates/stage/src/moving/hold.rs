@@ -101,7 +101,9 @@ impl Warden {
     pub(crate) fn release(&mut self) -> io::Result<()> {
         self.guards.remove(&mut self.threads)?;
         self.writes.iter_mut().try_for_each(|writes| writes.fence(false))?;
-        let firsts = self.cell.processes()?.map(Thread);
+        let all = Vec::from_iter(self.cell.threads()?);
+        let with_others = all.chunk_by(|one, next| one.0 == next.0).filter(|it| it.len() > 1);
+        let firsts = with_others.map(|it| Thread(it[0].0));
         let takers: Vec<_> =
             firsts.map(|it| (it, self.threads.takes(it))).filter(|(_, it)| *it != 0).collect();
         self.threads.release(takers.iter().map(|&(thread, _)| thread));
@@ -114,7 +116,7 @@ impl Warden {
             Ok(left.is_empty())
         })?;
         // A parent comes before its children, whose end would otherwise find it still stopped.
-        self.threads.release(self.cell.threads()?.map(|(_, thread)| Thread(thread)));
+        self.threads.release(all.into_iter().map(|(_, thread)| Thread(thread)));
         Ok(())
     }
 

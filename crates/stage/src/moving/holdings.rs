@@ -496,7 +496,7 @@ fn is_hidden_by_nfs(path: &Path) -> bool {
 
 /// Asking a FUSE file would wait for its server.
 pub(crate) fn statx_cached(link: &Path) -> io::Result<rustix::fs::Statx> {
-    Ok(statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)?)
+    Ok(statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS | StatxFlags::MNT_ID)?)
 }
 
 fn only_here(verb: &str, path: &Path) -> String {

@@ -13,7 +13,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, OFlags};
 use serde::{Deserialize, Serialize};
 
-use super::holdings::{duplicate, field, known_as, statx_cached};
+use super::holdings::{duplicate, field, statx_cached};
 use super::mapping::Mapping;
 use crate::Paths;
 use crate::files::scratch::Scratch;
@@ -65,7 +65,8 @@ impl Inventory {
 impl Clerk<'_> {
     /// The processes must be held.
     pub fn take(&self, processes: impl Iterator<Item = i32>) -> io::Result<Inventory> {
-        let living = processes.filter(|&pid| Thread(pid).state() != Some('Z'));
+        let is_living = |it: Thread| it.mask().is_some() || it.state() != Some('Z');
+        let living = processes.filter(|&pid| is_living(Thread(pid)));
         let files = living.map(|pid| Ok((pid, self.list(pid)?))).collect::<io::Result<_>>()?;
         Ok(Inventory { files, portrait: Portrait::default() })
     }
@@ -104,8 +105,7 @@ impl Clerk<'_> {
     ) -> io::Result<()> {
         let link = PathBuf::from(format!("/proc/{pid}/fd/{number}"));
         let (path, file) = (fs::read_link(&link)?, statx_cached(&link)?);
-        let info = Thread(pid).text(&format!("fdinfo/{number}"));
-        let name = known_as(&info, file.stx_ino);
+        let name = procfs::known_by_mount(file.stx_mnt_id, file.stx_ino);
         let path = self.handed_over.get(&name).unwrap_or(&path);
         let is_stream = self.streams.contains(&name);
         if is_stream || path.is_relative() || path.starts_with("/proc") {
@@ -130,6 +130,7 @@ impl Clerk<'_> {
             ),
             _ => format!("{shown}{}", self.inode(path, file.stx_ino)),
         };
+        let info = Thread(pid).text(&format!("fdinfo/{number}"));
         let flags = field(&info, "flags:").and_then(|it| u32::from_str_radix(it, 8).ok());
         let flags = flags.unwrap_or(0) & LASTING_FLAGS.bits();
         let offset = field(&info, "pos:").unwrap_or_default();

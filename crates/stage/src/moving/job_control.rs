@@ -3,10 +3,9 @@
 //! CRIU stops a stopped child anew, so that its parent would hear of that twice, and it forgets that a child
 //! was continued.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::io;
 
+use driftline_twin::{Outcome, Script, args};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +13,8 @@ use super::holdings::field;
 use super::threads::Threads;
 use driftline_twin::injection::Injector;
 use driftline_twin::trace::Thread;
+
+const NEWS: i32 = libc::WSTOPPED | libc::WCONTINUED | libc::WNOWAIT;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct JobControl(Vec<Correction>);
@@ -34,23 +35,32 @@ enum Kind {
 }
 
 impl JobControl {
-    /// The threads must be held.
-    pub(crate) fn of(threads: &mut Threads) -> io::Result<Self> {
+    /// Adds a question to a script that every thread runs. The result says whether its process may have such news.
+    pub(crate) fn ask_for_news(script: &mut Script) -> impl Fn(&Outcome) -> bool + use<> {
+        let info = script.room(size_of::<libc::siginfo_t>());
+        let options = NEWS | libc::WNOHANG | libc::__WALL;
+        let call = script.try_call(libc::SYS_waitid, args![libc::P_ALL, 0, info, options, 0]);
+        move |done| {
+            let (result, [_, code]) = (done.result(call), done.words(info));
+            result != -i64::from(libc::ECHILD) && (result != 0 || code as i32 != 0)
+        }
+    }
+
+    /// The threads must be held. `with_news` has those for which `ask_for_news` has said yes.
+    pub(crate) fn of(threads: &mut Threads, with_news: &[Thread]) -> io::Result<Self> {
         let (held, mut corrections) = (threads.all_held(), Vec::new());
-        let mut with_news = BTreeMap::new();
         for &child in &held {
+            if with_news.is_empty() && !threads.is_paused(child) {
+                continue;
+            }
             let status = child.text("status");
             let id = |name| field(&status, name).and_then(|it| it.parse().ok()).map(Thread);
             let parent = id("PPid:").filter(|it| held.binary_search(it).is_ok());
             let Some(parent) = parent.filter(|_| id("Tgid:") == Some(child)) else { continue };
-            let options = libc::WSTOPPED | libc::WCONTINUED | libc::WNOWAIT;
-            let mut ask = |whom| {
-                threads.inject_with_room(parent, |it, memory| ask_about(it, whom, options, memory))
+            let mut ask = || {
+                threads.inject_with_room(parent, |it, memory| ask_about(it, child, NEWS, memory))
             };
-            if let Entry::Vacant(unknown) = with_news.entry(parent) {
-                unknown.insert(ask(None)? != 0);
-            }
-            let kind = match if with_news[&parent] { ask(Some(child))? } else { 0 } {
+            let kind = match if with_news.contains(&parent) { ask()? } else { 0 } {
                 0 if threads.is_paused(child) => Kind::CollectedStop,
                 libc::CLD_CONTINUED => Kind::UncollectedContinuation,
                 _ => continue,
@@ -69,7 +79,7 @@ impl JobControl {
             }
             threads.inject_with_room(parent, |it, memory| {
                 if kind == Kind::CollectedStop {
-                    ask_about(it, Some(child), libc::WSTOPPED, memory)?;
+                    ask_about(it, child, libc::WSTOPPED, memory)?;
                 }
                 if was_signalled { Ok(()) } else { discard(it, libc::SIGCHLD, memory) }
             })?;
@@ -78,16 +88,10 @@ impl JobControl {
     }
 }
 
-/// The `si_code` that `waitid` gives for the child or else for any, or zero if there is nothing to report.
-fn ask_about(
-    parent: &Injector,
-    child: Option<Thread>,
-    options: i32,
-    memory: u64,
-) -> io::Result<i32> {
+/// The `si_code` that `waitid` gives for the child, or zero if there is nothing to report.
+fn ask_about(parent: &Injector, child: Thread, options: i32, memory: u64) -> io::Result<i32> {
     let options = (options | libc::WNOHANG | libc::__WALL) as u64;
-    let (kind, id) = child.map_or((libc::P_ALL, 0), |it| (libc::P_PID, it.0));
-    parent.call(libc::SYS_waitid, &[kind.into(), id as u64, memory, options])?;
+    parent.call(libc::SYS_waitid, &[libc::P_PID.into(), child.0 as u64, memory, options])?;
     let [_, code] = parent.thread.words(memory).ok_or(Errno::SRCH)?;
     Ok(code as i32)
 }

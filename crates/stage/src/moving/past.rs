@@ -27,7 +27,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use driftline_twin::{Script, ask_usages};
+use driftline_twin::{Script, Usages, ask_usages};
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, StatxTimestamp, makedev, statx};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -90,9 +90,9 @@ pub(crate) struct Past {
 }
 
 impl Past {
-    /// The threads must be held.
-    pub fn processor_time(&self, threads: &mut Threads) -> io::Result<ProcessorTime> {
-        let mut shown = ProcessorTime::measure(threads)?;
+    /// For all the threads, which must be held.
+    pub fn processor_time(&self, usages: impl Iterator<Item = (Thread, Usages)>) -> ProcessorTime {
+        let mut shown = ProcessorTime::of(usages);
         for (thread, usage) in &mut shown.threads {
             *usage = add(*usage, self.ahead.threads.get(thread).copied().unwrap_or_default());
         }
@@ -103,7 +103,7 @@ impl Past {
             process.own = add(process.own, ahead.own);
             process.children = add(process.children, children);
         }
-        Ok(shown)
+        shown
     }
 
     /// How far the program's raw clock is ahead of its monotonic one. A time namespace has one offset for
@@ -252,26 +252,30 @@ impl Process {
 impl ProcessorTime {
     /// By the kernel's count. `/proc` would round it to ticks, which would add up over many moves.
     fn measure(threads: &mut Threads) -> io::Result<Self> {
-        let (mut time, mut script, held) = (Self::default(), Script::default(), threads.all_held());
+        let (mut script, held) = (Script::default(), threads.all_held());
         let unknown = held.iter().copied().filter(|&it| threads.usages_of_twin(it).is_none());
         let (unknown, usages) = (Vec::from_iter(unknown), ask_usages(&mut script));
-        let mut answers = threads.ask_all(&unknown, &script)?.into_iter();
-        for thread in held {
+        let answers = threads.ask_all(&unknown, &script)?;
+        let known = held.into_iter().filter_map(|it| Some((it, threads.usages_of_twin(it)?)));
+        Ok(Self::of(known.chain(unknown.into_iter().zip(answers.iter().map(usages)))))
+    }
+
+    fn of(usages: impl Iterator<Item = (Thread, Usages)>) -> Self {
+        let (mut time, usages) = (Self::default(), BTreeMap::from_iter(usages));
+        for (&thread, counted) in &usages {
             let children = thread.text("children");
-            let children = children.split_whitespace().flat_map(str::parse);
-            time.processes
-                .extend(children.filter_map(|it| Some((it, Process::ended(Thread(it))?))));
+            let children = children.split_whitespace().flat_map(str::parse).map(Thread);
+            let unheld = children.filter(|it| !usages.contains_key(it));
+            time.processes.extend(unheld.filter_map(|it| Some((it.0, Process::ended(it)?))));
             let status = thread.text("status");
             let number = |name| field(&status, name).and_then(|it| it.parse().ok()).unwrap_or(0);
-            let is_first = number("Tgid:") == thread.0;
-            let known = threads.usages_of_twin(thread).or_else(|| Some(usages(&answers.next()?)));
-            let [its, own, children] = known.expect("each other thread has answered").map(usage);
+            let [its, own, children] = counted.map(usage);
             time.threads.insert(thread.0, its);
-            if is_first {
+            if number("Tgid:") == thread.0 {
                 time.processes.insert(thread.0, Process { parent: number("PPid:"), own, children });
             }
         }
-        Ok(time)
+        time
     }
 
     fn lag_behind(mut self, shown: &Self) -> Self {

@@ -14,11 +14,12 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use driftline_twin::trace::Thread;
-use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, StatxAttributes, openat2};
 use rustix::mount::mount_remount;
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 
+use super::holdings::statx_cached;
 use super::stat_server::{self, start_time};
 use crate::files::mounts;
 use crate::files::scratch::Scratch;
@@ -44,8 +45,10 @@ pub(crate) struct StartTimes {
 pub(crate) struct Births {
     /// For each process that has come in a move, what the warden reads, and what the program is shown.
     arrivals: BTreeMap<i32, [u64; 2]>,
-    /// The server's directory, or why there is none. It is `None` unless the stage has come in a move.
-    served: Option<io::Result<PathBuf>>,
+    /// The server's directory and the way to tell it the times, or why there is none. It is `None` unless the stage
+    /// has come in a move.
+    served: Option<io::Result<(PathBuf, Leash)>>,
+    covers_made: u64,
     server: Option<Pid>,
     looked_up: BTreeSet<i32>,
     /// `None` if this node has FUSE, as its targets then are likely to.
@@ -63,6 +66,7 @@ impl Births {
         Self {
             arrivals: BTreeMap::new(),
             served: None,
+            covers_made: 0,
             server: None,
             looked_up: BTreeSet::new(),
             looked_at: must_look.then(Instant::now),
@@ -121,13 +125,14 @@ impl Births {
             let [served, bare] = scratch.ok_or(io::ErrorKind::Unsupported)?.stat_servers_places();
             // A sandbox may mount a `/proc` of its own only while there is one in which nothing is covered.
             mounts::attach(&mounts::clone_tree(&mounts::find("/proc".as_ref())?)?, &bare)?;
-            let kept = [device.as_fd()].into_iter().chain(user.namespace());
-            let serve = || _ = stat_server::serve(&device, &bare, user);
+            let (ours, its) = Leash::pair()?;
+            let kept = [device.as_fd(), its.as_fd()].into_iter().chain(user.namespace());
+            let serve = || _ = stat_server::serve(&device, &its, &bare, user);
             cell.fork_first_helper(kept.map(|it| it.as_raw_fd()).collect(), serve)?;
             drop(device);
             mounts::attach(&root, &served)?;
             self.server = cell.helpers.last().copied();
-            Ok(served)
+            Ok((served, ours))
         };
         self.served = Some(start());
     }
@@ -140,15 +145,29 @@ impl Births {
         Ok(())
     }
 
+    /// Covers the file of each of these processes, unless that has been done. They must not run until `resume`.
+    pub fn cover(&mut self, processes: impl Iterator<Item = i32>) -> io::Result<()> {
+        let Some(Ok((served, _))) = &self.served else { return Ok(()) };
+        for pid in processes {
+            let path = PathBuf::from(format!("/proc/{pid}/stat"));
+            if !statx_cached(&path)?.stx_attributes.contains(StatxAttributes::MOUNT_ROOT) {
+                self.covers_made += 1;
+                let file = mounts::find(&served.join(stat_server::name(pid, self.covers_made)))?;
+                mounts::attach(&mounts::clone_tree(&file)?, &path)?;
+            }
+        }
+        Ok(())
+    }
+
     /// The processes have been restored, and are held.
     pub fn resume(&mut self, times: &StartTimes) -> io::Result<()> {
         let real = read(times.shown.keys().copied()).into_iter();
         self.arrivals = real.map(|(pid, real)| (pid, [real, times.shown[&pid]])).collect();
         match self.served.as_ref().expect("a target starts the server first") {
-            Ok(served) => self.arrivals.iter().try_for_each(|(pid, [_, shown])| {
-                let file = mounts::find(&served.join(stat_server::name(*pid, *shown)))?;
-                mounts::attach(&mounts::clone_tree(&file)?, format!("/proc/{pid}/stat").as_ref())
-            }),
+            Ok((_, server)) => {
+                server.send_now(&times.shown, &[])?;
+                self.cover(Vec::from_iter(self.arrivals.keys().copied()).into_iter())
+            }
             Err(error) if let Some(pid) = times.looked_up.first() => {
                 Err(io::Error::other(format!(
                     "it may have read /proc/{pid}/stat, and would find another start time there; the \

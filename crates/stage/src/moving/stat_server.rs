@@ -21,6 +21,7 @@ use rustix::thread::{
 
 use crate::FileAttributes;
 use crate::fuse_wire::{self, *};
+use crate::protocol::leash::Leash;
 use crate::supervisor::user::User;
 
 /// The start time's place among the fields that follow the process's name.
@@ -31,6 +32,9 @@ struct Server<'a> {
     /// A `/proc` in which nothing is covered.
     bare: &'a Path,
     user: &'a User,
+    /// The warden sends the start times here before any process runs, and does not wait until they are read.
+    warden: &'a Leash,
+    start_times: BTreeMap<i32, u64>,
     /// By pid, which is also the number of the file.
     covered: BTreeMap<u32, Covered>,
     /// For each opening, the line as it was when that was last read from its start.
@@ -41,14 +45,13 @@ struct Server<'a> {
 struct Covered {
     /// The process's own in the bare `/proc`. It never comes to mean a later one with the same pid.
     directory: OwnedFd,
-    start_time: String,
     /// Of the kernel's file, when that was last found.
     attributes: Stat,
 }
 
-/// Only the warden looks names up, and so tells the server what to show.
-pub(super) fn name(pid: i32, shown: u64) -> String {
-    format!("{pid}.{shown}")
+/// Only the warden looks names up. The kernel keeps each, so a later process with the same pid needs another `number`.
+pub(super) fn name(pid: i32, number: u64) -> String {
+    format!("{pid}.{number}")
 }
 
 /// Where it is in a line of that file.
@@ -58,15 +61,15 @@ pub(super) fn start_time(line: &[u8]) -> Option<Range<usize>> {
     Some(blanks.nth(FIELD)? + 1..blanks.next()?)
 }
 
-pub(super) fn serve(device: &OwnedFd, bare: &Path, user: &User) -> io::Result<()> {
+pub(super) fn serve(device: &OwnedFd, warden: &Leash, bare: &Path, user: &User) -> io::Result<()> {
     if let Some(namespace) = user.namespace() {
         move_into_link_name_space(namespace, Some(LinkNameSpaceType::User))?;
     }
     // It has a descriptor for each process.
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
-    let mut server =
-        Server { bare, user, covered: BTreeMap::new(), lines: BTreeMap::new(), openings: 0 };
+    let (start_times, covered, lines) = Default::default();
+    let mut server = Server { bare, user, warden, start_times, covered, lines, openings: 0 };
     loop {
         rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(device, PollFlags::IN)], None))?;
         fuse_wire::serve_one(device, |it| server.answer(it))?;
@@ -80,13 +83,12 @@ impl Server<'_> {
             INIT => structure(64, &[(0, 7), (4, 31)]),
             LOOKUP if thread == crate::supervisor::cell::WARDEN => {
                 let name = str::from_utf8(body).map_err(|_| Errno::NOENT)?.trim_end_matches('\0');
-                let (pid, shown) = name.split_once('.').ok_or(Errno::NOENT)?;
+                let (pid, _) = name.split_once('.').ok_or(Errno::NOENT)?;
                 let pid = pid.parse().map_err(|_| Errno::NOENT)?;
                 let directory =
                     open(self.bare.join(format!("{pid}")), OFlags::PATH, Mode::empty())?;
                 let attributes = statat(&directory, "stat", AtFlags::empty())?;
-                self.covered
-                    .insert(pid, Covered { directory, start_time: shown.into(), attributes });
+                self.covered.insert(pid, Covered { directory, attributes });
                 let lasting = vec![(0, pid), (16, FOREVER_SECONDS)];
                 structure(
                     128,
@@ -125,6 +127,9 @@ impl Server<'_> {
             READ => {
                 let (opening, offset) = (body.get_u64_ne() as u32, body.get_u64_ne() as usize);
                 if offset == 0 || !self.lines.contains_key(&opening) {
+                    if let Some((times, _)) = self.warden.receive().map_err(|_| Errno::IO)? {
+                        self.start_times = times;
+                    }
                     self.lines.insert(opening, self.line(node, thread).ok_or(Errno::SRCH)?);
                 }
                 let rest = self.lines[&opening].iter().skip(offset);
@@ -144,7 +149,9 @@ impl Server<'_> {
         let read =
             || procfs::read_all(openat(&covered.directory, "stat", OFlags::RDONLY, Mode::empty())?);
         let mut line = self.with_rights_of(reader, read)?.ok()?;
-        line.splice(start_time(&line)?, covered.start_time.bytes());
+        if let Some(shown) = self.start_times.get(&pid.cast_signed()) {
+            line.splice(start_time(&line)?, shown.to_string().into_bytes());
+        }
         Some(line)
     }
 

@@ -72,8 +72,10 @@ impl Warden {
             self.scratch.iter().try_for_each(|it| inodes.remove_nameless(it))
         })?;
         self.threads.take_twins(&threads, tree.parked.clone())?;
+        // The source takes its own meanwhile.
+        let inventory = self.take_inventory()?;
         tree.readings = tunnel.receive_value(self)?;
-        self.settle(&tree, &inodes, library)?;
+        self.settle(&tree, &inventory, &inodes, library)?;
         self.await_state()?;
         self.adopt_root(tree.root, group);
         self.await_clocks(tree.clocks)
@@ -131,6 +133,10 @@ impl Site for Workshop<'_> {
     /// Only the calls of a program that runs are told to the node, so this cannot fail.
     fn answer_calls(&mut self) {
         self.warden.answer_call().ok();
+    }
+
+    fn end_round(&mut self) -> io::Result<()> {
+        self.warden.births.cover(self.warden.cell.processes()?)
     }
 
     /// The owner could change the mode, so this gives the user nothing new.

@@ -38,8 +38,12 @@ pub(crate) fn check(
         }
         let maps = fs::read(format!("/proc/{}/maps", process.0))?;
         let mappings: Vec<_> = Mapping::all_in(&maps).collect();
+        let is_same = |one: &Mapping, next: &Mapping| {
+            (one.path, one.device, one.inode) == (next.path, next.device, next.inode)
+        };
+        let mut files = mappings.chunk_by(is_same).map(|it| &it[0]);
         let objection = judge_process(process, held)?
-            .or_else(|| mappings.iter().find_map(|it| judge_mapping(it, rules, held, locks)))
+            .or_else(|| files.find_map(|it| judge_mapping(it, rules, held, locks)))
             .or_else(|| threads.iter().find_map(|it| judge_thread(Thread(it.1), rules, &mappings)));
         if let Some(objection) = objection {
             let name = process.text("comm");

@@ -32,7 +32,6 @@ use rustix::thread::{ThreadNameSpaceType as Kinds, move_into_thread_name_spaces}
 use super::maker::Account;
 use super::owners::Owners;
 use crate::files::safekeeping::KeepSwitch;
-use crate::moving::holdings::field;
 use crate::protocol::leash::Leash;
 use crate::sockets::Factory;
 use driftline_twin::trace::Thread;
@@ -211,8 +210,9 @@ impl Cell {
 
     /// CRIU can put processes into the warden's session only by way of the first one.
     pub fn check_session(&self, root: Pid, first: Pid) -> io::Result<()> {
-        let ours = getpid().to_string();
-        let is_in_ours = |pid: &i32| field(&Thread(*pid).text("status"), "NSsid:") == Some(&ours);
+        let ours = getpid().as_raw_pid();
+        // SAFETY: the call takes a number. `rustix` cannot describe a session that is outside our namespace.
+        let is_in_ours = |pid: &i32| unsafe { libc::getsid(*pid) } == ours;
         let mut others = self.processes()?.filter(|&it| it != root.as_raw_pid());
         match others.find(is_in_ours).filter(|_| !is_in_ours(&first.as_raw_pid())) {
             Some(pid) => Err(io::Error::other(format!(

@@ -1,6 +1,7 @@
 //! The target's side: giving a twin the original's processes in each round, and all else in the end.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 
@@ -90,23 +91,30 @@ impl Builder {
             self.given.extend(pair.make(twin, site)?);
         }
         self.pass_given(root, twin, site)?;
-        let made = moment.openings.make(root, &self.passed, twin, site)?;
+        let (made, mut roots) = moment.openings.make(root, &self.passed, twin, site)?;
         let (mut firsts, mut endings) = (Wave::default(), Vec::new());
+        // To close a copy of a stream may wait for the node, so each file is taken only once.
+        let mut files =
+            BTreeMap::from_iter(self.passed.into_iter().map(|((_, file), at)| (at, file)));
         // The first process comes last, as the others get their files from it.
         for (process, now) in processes.iter().zip(&moment.processes).rev() {
             let (first, mut script) = (process.first, Script::default());
             let openings = tables.openings_of(first);
-            let numbers = openings.iter().map(|&it| made.get(it).copied());
-            let numbers: Vec<_> = numbers.collect::<Option<_>>().ok_or_else(malformed)?;
-            let mut highest = numbers.iter().copied().max().unwrap_or(0);
-            let (mut held, mut parcel) =
-                (Vec::from_iter(numbers.iter().map(|&it| it.into())), None);
-            if first != root {
-                let files = numbers.iter().map(|&it| duplicate(root.0, it));
-                let files = files.collect::<io::Result<Vec<_>>>()?;
-                highest = twin.close_all_but_channel(first, &mut script)?.max(files.len() as i32);
-                let files = Vec::from_iter(files.iter().map(AsFd::as_fd));
-                held = parcel.insert(twin.send(first, &files, &mut script)?).arguments();
+            let held = openings.iter().map(|&it| made.get(it).copied());
+            let mut held: Vec<_> = held.collect::<Option<_>>().ok_or_else(malformed)?;
+            let (mut highest, mut parcel) = (held.iter().copied().max().unwrap_or(0), None);
+            if first == root {
+                script = std::mem::take(&mut roots);
+            } else {
+                for &number in &held {
+                    if let Entry::Vacant(place) = files.entry(number) {
+                        place.insert(duplicate(root.0, number)?);
+                    }
+                }
+                let its = Vec::from_iter(held.iter().map(|it| files[it].as_fd()));
+                let (sent, last) = twin.send_instead(first, &its, &mut script)?;
+                held = Vec::from_iter(0..its.len() as i32);
+                (highest, parcel) = (last, Some(sent));
             }
             let held = BTreeMap::from_iter(openings.into_iter().zip(held));
             tables.give(&mut script, first, (&held, highest))?;
@@ -116,6 +124,7 @@ impl Builder {
             endings.push((parcel, check, process.tasks[0].give(&mut script, first, &now.tasks[0])));
             twin.start(&mut firsts, first, script)?;
         }
+        drop(files);
         let mut threads = Vec::new();
         for ((parcel, check, complete), done) in endings.into_iter().zip(firsts.await_end(site)?) {
             parcel.iter().try_for_each(|it| it.numbers(&done).map(drop))?;
@@ -155,8 +164,8 @@ impl Builder {
 /// Prepares a new twin's only process, and returns its family.
 fn begin(state: &State, twin: &mut Puppets, site: &mut dyn Site) -> io::Result<Family> {
     let (root, mut script) = (state.family.root()?, Script::default());
-    // If the node ignored this signal, the twin could have no zombies.
-    signals::reset(&mut script, libc::SIGCHLD);
+    // If the node ignored `SIGCHLD`, the twin could have no zombies. The others are then spared in the last stop.
+    signals::reset_all(&mut script);
     let [_, most] = process::limits(root)?[libc::RLIMIT_NOFILE as usize];
     let limit = script.words(&[most, most]);
     script.call(libc::SYS_prlimit64, args![0, libc::RLIMIT_NOFILE as i32, limit, 0]);

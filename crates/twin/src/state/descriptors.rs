@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::sharing::{self, KCMP_FILE};
 use super::{malformed, number, refusal, require};
 use crate::args;
-use crate::script::{Argument, Outcome, Script};
+use crate::script::{Outcome, Script};
 use crate::trace::Thread;
 
 const F_GETSIG: i32 = 11;
@@ -111,23 +111,40 @@ impl Tables {
 
     /// The process has each of its openings under the number in `held`, and none above `highest`. Afterwards it
     /// has its table, and nothing else.
+    ///
+    /// Each close of a stream's descriptor may wait for the node, so one that is in its place already stays there.
     pub fn give(
         &self,
         script: &mut Script,
         process: Thread,
-        (held, highest): (&BTreeMap<usize, Argument>, i32),
+        (held, highest): (&BTreeMap<usize, i32>, i32),
     ) -> io::Result<()> {
         let table = self.of(process);
+        let is_in_place = |it: &&Descriptor| held.get(&it.opening) == Some(&it.number);
+        let kept =
+            BTreeSet::from_iter(table.iter().filter(is_in_place).map(|it| i64::from(it.number)));
         let aside = i64::from(self.numbers_of(process).fold(highest, i32::max)) + 1;
-        let places: BTreeMap<_, _> = held.keys().zip(aside..).collect();
-        for (opening, &number) in held {
-            script.call(libc::SYS_dup3, args![number, places[opening], 0]);
+        let mut places = BTreeMap::new();
+        for ((opening, &number), free) in held.iter().zip(aside..) {
+            let place = if kept.contains(&number.into()) { number.into() } else { free };
+            if place == free {
+                script.call(libc::SYS_dup3, args![number, place, 0]);
+            }
+            places.insert(opening, place);
         }
-        script.call(libc::SYS_close_range, args![0, aside - 1, 0]);
+        let starts = [0].into_iter().chain(kept.iter().map(|it| it + 1));
+        for (start, &end) in starts.zip(kept.iter().chain([&aside])).filter(|it| it.0 < *it.1) {
+            script.call(libc::SYS_close_range, args![start, end - 1, 0]);
+        }
         for it in table {
             let place = *places.get(&it.opening).ok_or_else(malformed)?;
-            let flags = if it.closes_on_exec { libc::O_CLOEXEC } else { 0 };
-            script.call(libc::SYS_dup3, args![place, it.number, flags]);
+            if is_in_place(&it) {
+                let flags = if it.closes_on_exec { libc::FD_CLOEXEC } else { 0 };
+                script.call(libc::SYS_fcntl, args![place, libc::F_SETFD, flags]);
+            } else {
+                let flags = if it.closes_on_exec { libc::O_CLOEXEC } else { 0 };
+                script.call(libc::SYS_dup3, args![place, it.number, flags]);
+            }
         }
         script.call(libc::SYS_close_range, args![aside, i32::MAX, 0]);
         Ok(())

@@ -20,7 +20,7 @@ use super::{injecting, is_deleted, malformed, number, refusal, require, signal_w
 use crate::args;
 use crate::procfs::{field, known_as};
 use crate::puppets::Puppets;
-use crate::script::{Call, Script};
+use crate::script::{Argument, Call, Script};
 use crate::trace::Thread;
 use crate::{Original, Site};
 
@@ -87,6 +87,22 @@ struct Reader<'a> {
 /// A descriptor that the twin's first process has been given or has made, and its flags until it is used.
 struct Supply(i32, Option<i32>);
 
+/// The descriptor for an opening in that process.
+#[derive(Clone, Copy)]
+enum Made {
+    Before(i32),
+    By(Call),
+}
+
+impl From<Made> for Argument {
+    fn from(made: Made) -> Self {
+        match made {
+            Made::Before(number) => number.into(),
+            Made::By(call) => call.into(),
+        }
+    }
+}
+
 impl Openings {
     /// Without `external`, this only looks for what no twin could be given.
     pub fn read(
@@ -117,14 +133,15 @@ impl Openings {
         Ok(files)
     }
 
-    /// The `maker` has each of the `given` files under that number. Returns its number for each opening.
+    /// The `maker` has each of the `given` files under that number. Returns its number for each opening, and the
+    /// calls with which its next script must begin.
     pub fn make(
         &self,
         maker: Thread,
         given: &[((String, OwnedFd), i32)],
         twin: &mut Puppets,
         site: &mut dyn Site,
-    ) -> io::Result<Vec<i32>> {
+    ) -> io::Result<(Vec<i32>, Script)> {
         let ends = |[reader, writer]: [i32; 2]| {
             [Supply(reader, Some(libc::O_RDONLY)), Supply(writer, Some(libc::O_WRONLY))]
         };
@@ -135,14 +152,20 @@ impl Openings {
             supplies.insert(name, Supply(*number, Some(fcntl_getfl(file)?.bits() as i32)));
         }
         let mut script = Script::default();
-        let calls = self
+        let files = self
             .all
             .iter()
             .zip(0..)
             .map(|(it, index)| it.make(index, &mut script, &mut supplies, &mut pipes));
-        let calls: Vec<_> = calls.collect::<Option<_>>().ok_or_else(malformed)?;
-        let done = twin.run(maker, &script, site)?;
-        let numbers: Vec<_> = calls.into_iter().map(|it| done.result(it) as i32).collect();
+        let files: Vec<_> = files.collect::<Option<_>>().ok_or_else(malformed)?;
+        // A stage that has only its streams is spared this wait for the maker.
+        let has_new = files.iter().any(|it| matches!(it, Made::By(_)));
+        let done =
+            has_new.then(|| twin.run(maker, &std::mem::take(&mut script), site)).transpose()?;
+        let numbers = Vec::from_iter(files.into_iter().map(|it| match it {
+            Made::Before(number) => number,
+            Made::By(call) => done.as_ref().expect("it has run").result(call) as i32,
+        }));
         for (opening, &number) in self.all.iter().zip(&numbers) {
             if let Kind::Event(EventFile::Timer(ticker)) = &opening.kind {
                 ticker.set((maker, number), &mut |it, script| twin.run(it, script, site))?;
@@ -156,7 +179,7 @@ impl Openings {
                 )));
             }
         }
-        Ok(numbers)
+        Ok((numbers, script))
     }
 
     /// Gives a process what goes by the numbers of its descriptors, which it must have by then.
@@ -179,10 +202,10 @@ impl Opening {
         script: &mut Script,
         given: &mut BTreeMap<&String, Supply>,
         pipes: &mut [[Supply; 2]],
-    ) -> Option<Call> {
+    ) -> Option<Made> {
         let file = match &self.kind {
             Kind::Passed(name) => {
-                return Some(script.call(libc::SYS_dup, args![given.get(name)?.0]));
+                return Some(Made::By(script.call(libc::SYS_dup, args![given.get(name)?.0])));
             }
             Kind::Replaced(name) => given.get_mut(name)?.open(script, self.flags),
             Kind::Pipe(index) => {
@@ -193,7 +216,7 @@ impl Opening {
                 given.get_mut(&index.to_string())?.open(script, self.flags)
             }
             Kind::Named { path, .. } => open(script, path, self.flags),
-            Kind::Event(file) => file.make(script),
+            Kind::Event(file) => Made::By(file.make(script)),
         };
         if self.flags & libc::O_PATH == 0 {
             script.call(libc::SYS_fcntl, args![file, libc::F_SETFL, self.flags & SETTABLE]);
@@ -211,9 +234,9 @@ impl Opening {
 
 impl Supply {
     /// The first opening with its flags gets the descriptor itself, and any other opens the file again.
-    fn open(&mut self, script: &mut Script, flags: i32) -> Call {
+    fn open(&mut self, script: &mut Script, flags: i32) -> Made {
         match self.1.take_if(|ours| (*ours ^ flags) & FIXED == 0) {
-            Some(_) => script.call(libc::SYS_dup, args![self.0]),
+            Some(_) => Made::Before(self.0),
             None => {
                 let link = format!("/proc/self/fd/{}", self.0);
                 open(script, &link.into(), flags & !(libc::O_NOFOLLOW | libc::O_DIRECTORY))
@@ -318,9 +341,9 @@ fn is_forbidden(process: Thread, file: &Statx, flags: i32) -> bool {
 }
 
 /// It does not wait, as the path may lead to a FIFO here.
-fn open(script: &mut Script, path: &OsString, flags: i32) -> Call {
+fn open(script: &mut Script, path: &OsString, flags: i32) -> Made {
     let (path, flags) = (script.text(path), flags & FIXED | libc::O_NONBLOCK | libc::O_NOCTTY);
-    script.call(libc::SYS_openat, args![libc::AT_FDCWD, path, flags])
+    Made::By(script.call(libc::SYS_openat, args![libc::AT_FDCWD, path, flags]))
 }
 
 pub(super) fn link((process, number): (Thread, i32)) -> String {

@@ -11,6 +11,7 @@ use crate::script::{Data, Outcome, Script};
 use crate::trace::Thread;
 
 const SET_BYTES: usize = 8;
+const USUALLY_IGNORED: [i32; 4] = [libc::SIGCHLD, libc::SIGCONT, libc::SIGURG, libc::SIGWINCH];
 
 /// The kernel's `struct sigaction` for each signal that can have one: handler, flags, restorer and mask.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,9 +37,11 @@ impl Handlers {
         self.0.iter().any(|[_, flags, ..]| flags & u64::from(libc::SA_RESETHAND as u32) != 0)
     }
 
-    /// This drops the pending signals that are to be ignored, so it comes before `Queue::give`.
+    /// For a process that has had `reset_all`. This drops the pending signals that are to be ignored, so it comes
+    /// before `Queue::give`.
     pub fn give(&self, script: &mut Script) {
-        for (signal, action) in catchable().zip(&self.0) {
+        let is_due = |it: &(i32, &[u64; 4])| *it.1 != [0; 4] || USUALLY_IGNORED.contains(&it.0);
+        for (signal, action) in catchable().zip(&self.0).filter(is_due) {
             let action = script.words(action);
             script.call(libc::SYS_rt_sigaction, args![signal, action, 0, SET_BYTES]);
         }
@@ -126,6 +129,10 @@ pub(super) fn take_within(
 pub(super) fn reset(script: &mut Script, signal: i32) {
     let action = script.words(&[0; 4]);
     script.call(libc::SYS_rt_sigaction, args![signal, action, 0, SET_BYTES]);
+}
+
+pub(super) fn reset_all(script: &mut Script) {
+    catchable().for_each(|signal| reset(script, signal));
 }
 
 fn catchable() -> impl Iterator<Item = i32> {
