@@ -17,6 +17,10 @@ impl LastCaller {
         Self(files.try_into().ok().map(|files| (thread, files)))
     }
 
+    pub fn thread(&self) -> Option<i32> {
+        self.0.as_ref().map(|it| it.0)
+    }
+
     /// False if that is not sure.
     pub fn is_plain_read(&self, caller: Caller) -> bool {
         self.call(caller).is_some_and(|it| [libc::SYS_read, libc::SYS_readv].contains(&it.number))

@@ -31,6 +31,15 @@ const X86_COPIES: [i64; 3] = [187, 239, 313];
 /// The last three are those of a 32-bit x86 program.
 const READS: [i64; 6] = [libc::SYS_read, libc::SYS_readv, libc::SYS_preadv2, 3, 145, 378];
 
+/// The kernel gives no request this number.
+const NO_REQUEST: u64 = 0;
+
+/// For a thread that has arrived and has yet to run. The answer brings its files while the move is being committed, so
+/// that its first write need not wait for them.
+pub(crate) fn ahead(stream: usize, thread: i32) -> Inquiry {
+    Inquiry { stream, request: NO_REQUEST, thread, offset: 0, part_bytes: 0, whole_bytes_max: 0 }
+}
+
 pub(crate) fn answer(inquiry: Inquiry, leash: &Leash) -> io::Result<()> {
     let open = |name| File::open(format!("/proc/{0}/task/{0}/{name}", inquiry.thread));
     let files = ["wchan", "syscall"].map(open);
@@ -47,6 +56,8 @@ fn identify(inquiry: &Inquiry, limit: Option<u64>) -> Call {
     // A worker of an io_uring shows the call in which its program was when the worker began.
     if statistic(thread, FLAGS_FIELD).is_none_or(|it| it & libc::PF_IO_WORKER as u64 != 0) {
         return Call::Hidden;
+    } else if inquiry.request == NO_REQUEST {
+        return Call::Ordinary;
     }
     let Some(SystemCall { number, arguments }) = await_call(thread) else {
         return Call::Hidden;
