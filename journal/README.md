@@ -75,6 +75,8 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Links and signs of life](transport.md)
 - [Links under the mesh](links-under-the-mesh.md)
 - [Channels in the daemon: their socket, their keys, and when TCP is tried](channels-in-the-daemon.md)
+- [A signed handshake: one product a side, for four](a-signed-handshake.md)
+- [A release says so, and nobody probes](releases-say-so.md)
 - [Channels under faults, on real nodes](channels-under-faults.md)
 - [A lone write goes whole](a-lone-write-goes-whole.md)
 
