@@ -1,7 +1,6 @@
 //! The system calls that no safe wrapper among our dependencies offers. All `unsafe` is here.
 
 mod datagrams;
-mod gcm;
 mod heap;
 mod last_datagrams;
 mod stack;
@@ -19,7 +18,6 @@ use socket2::SockAddr;
 pub(crate) use self::datagrams::{
     Received, receive_datagrams, send_datagrams, send_run, stamp_arrivals,
 };
-pub(crate) use self::gcm::Gcm;
 pub(crate) use self::heap::{keep_freed_memory, return_freed_memory, suit_heap_to};
 pub(crate) use self::last_datagrams::LastDatagrams;
 pub(crate) use self::stack::last_stack_of;
@@ -290,5 +288,3 @@ mod tests {
         }
     }
 }
-pub static X: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0); //XX
-#[inline] pub fn x(bit: u32) -> bool { X.load(std::sync::atomic::Ordering::Relaxed) & bit != 0 } //XX
