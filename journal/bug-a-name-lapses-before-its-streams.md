@@ -20,6 +20,7 @@ The fear of names that stay bound was wrong: a node asks to release a name until
 The proof is not a peer's. Only a node with a channel gets a daemon's will, and a listener with no client has none. But every daemon has a connection to a member, which its kernel closes when it dies. A node that lives and leaves a member now resets that connection, so a plain close is the proof. A restart or `declare-dead` frees the names too.
 
 **Tests.** `ledger::tests::a_node_keeps_its_names_for_as_long_as_its_streams`, which was expected to fail, `but_not_once_it_is_known_to_be_dead`, and on real nodes `given_up::under_a_long_give_up_a_silent_node_keeps_its_names_and_a_killed_one_does_not`.
+By hand, with a `give-up` of 30 s, a cut-off node's name was taken after 10.8 s before the fix and 37.0 s after it. Where only the arbiter's packets to the node were cut, that was 12.9 and 39.2 s. It was the same on etcd.
 The simulator's arbiter is unchanged. It has such a longer lease only in runs that must lose nothing.
 
 **Cost.** A command and a field in protocol 51; while a cluster speaks 50, nothing changes. Nor does it at the default `give-up`. Under a longer one, a machine that loses its power keeps its names for that long, so its services have no leader meanwhile. So does a daemon that dies with bytes of the arbiter's unread, or while it has no connection.
