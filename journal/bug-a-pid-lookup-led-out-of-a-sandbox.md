@@ -18,6 +18,7 @@ Status: fixed, but for a node that is not root
 | **The warden enters that namespace for the one call** | Chosen. |
 
 **Open.** A node that is not root may not enter those namespaces. It answers only a thread that has the stage's own root, so a sandbox holds, but a program that means to can still go round a mask that way. It gains only the rights of the node's user, which it has.
+That has no test. One was tried, but where only root may open `/dev/fuse` such a node makes no mask, and refuses the stage.
 
 **Test.** `pids::the_directory_of_a_process_leads_nowhere_else_and_a_sandbox_gets_none`, which fails with the binary of `5f87f94b`.
 

@@ -17,6 +17,7 @@ crate::tests! {
     so_does_a_rust_program,
     so_does_one_on_tokio,
     one_that_logs_to_stderr_moves_though_others_write_to_its_stdout,
+    known_issue_so_does_one_on_tokio_that_logs,
     known_issue_a_result_that_is_printed_only_after_a_move_reaches_the_caller,
 }
 
@@ -168,17 +169,25 @@ fn so_does_one_on_tokio() {
     prints_and_stays(role("tokio parrot"));
 }
 
-/// One on tokio has no steps that would set its own writes apart from theirs, so it makes none here.
+fn moves_though_another_writes(parrot: Command, logs: bool) {
+    let scene = Scene::start(writing_by("stderr", parrot), Stdio::null(), "");
+    let ask = || assert!(!logs || scene.ask("w") == "written");
+    ask();
+    std::fs::write(format!("/proc/{}/fd/1", scene.first.0.id()), "another's\n").unwrap();
+    ask();
+    scene.rig.try_move(&scene.id).expect("it stays");
+}
+
 fn one_that_logs_to_stderr_moves_though_others_write_to_its_stdout() {
-    let [rust, python] = parrots();
-    for (parrot, logs) in [(rust, true), (python, true), (role("tokio parrot"), false)] {
-        let scene = Scene::start(writing_by("stderr", parrot), Stdio::null(), "");
-        let ask = || assert!(!logs || scene.ask("w") == "written");
-        ask();
-        std::fs::write(format!("/proc/{}/fd/1", scene.first.0.id()), "another's\n").unwrap();
-        ask();
-        scene.rig.move_around(&scene.id, 1);
-    }
+    parrots().into_iter().for_each(|parrot| moves_though_another_writes(parrot, true));
+    moves_though_another_writes(role("tokio parrot"), false);
+}
+
+/// It has no steps that would set its own writes apart from the other's.
+fn known_issue_so_does_one_on_tokio_that_logs() {
+    should_panic("its steps write to its stdout", || {
+        moves_though_another_writes(role("tokio parrot"), true)
+    });
 }
 
 fn known_issue_a_result_that_is_printed_only_after_a_move_reaches_the_caller() {
