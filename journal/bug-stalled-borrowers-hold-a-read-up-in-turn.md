@@ -13,3 +13,10 @@ About 1 in 1,000 of the simulator's runs with borrowers meets it, such as seeds 
 Its idle program would then keep them from the others, which is worse than the wait.
 
 **Tests.** `loans::a_read_does_not_wait_for_each_of_several_stalled_borrowers`. `nor_does_another_borrower` is expected to fail.
+
+## Borrowers behind borrowers
+
+Seed 9000000275 met the open half: a borrower waited 5.9 s behind three that had stalled. Now a loan that is recalled within 2 s of the last one's being passed over gets half that one's time, and at least 0.3 s.
+Three take 3.5 s, and each further one 0.3 s, so the wait is still not bounded. `nor_does_another_borrower` passes.
+
+**Cost.** A healthy borrower that comes just after stalled ones has less time to give its bytes back before later ones are granted.

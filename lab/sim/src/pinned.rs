@@ -8,28 +8,22 @@ use crate::failure::Failure;
 
 /// Each with the words that its failure must have.
 pub const PINNED: &[(u64, &str)] = &[
-    // A move's target wakes and asks after a writer. A tenth of all packets are lost, so the question and its answer take 0.7 s.
-    (8_338, "was still waiting"),
-    // One cut gives way to another, and the loss comes 0.6 s late.
-    (1_000_000_177, "was still waiting"),
-    // The same, 0.7 s late: the inbox has moved meanwhile to the node that the second cut strikes.
-    (3_000_000_261, "was still waiting"),
+    // A straggler's search is about to end when the drained node that it last asked stops, so its moves are refused.
+    (7_109, "was refused with PeerUnreachable"),
+    // A cut of large packets gives way to a pause, and the loss comes 0.1 s late.
+    (3_000_000_943, "but its write from 2.635497 to 6.394082 was still waiting"),
     // An old trail leads a straggler to a former holder that has crashed since, so its move is refused.
     (21_000_000_165, "was refused with PeerUnreachable"),
-    // A node that has just started gives two peers up 4 s after they were cut off, under a `give-up` of 8 s.
-    (31_000_000_177, "got Unknown for Write"),
-    // A socket still reports a dead node as unreachable after ten minutes, while one half waits for a verdict.
-    (35_000_000_034, "was told that a node is unreachable"),
-    // Behind a round trip of 2 s, a FIFO's standby hears no reader in time after the holder's crash. It gives
-    // the name up, and the readers are told of a lost writer.
-    (40_000_000_058, "got WriterLost for Read"),
-    // Behind a round trip of seconds, late nodes pass for silent ones. These all passed with a cure for that, which
-    // brought a collapse back: see `journal/bug-late-passed-for-silent.md`.
+    // With a tenth of all packets lost and two of five nodes dead, frames take 5 s to get round a cut of one way.
+    (35_000_000_055, "had nothing in its way from 4.721954 to 10.867067"),
+    // Behind a round trip of 2 s, a shared pipe's writer gets an error at the holder's crash, though a reader lives.
+    (40_000_000_038, "got Lost for Write"),
+    // Behind a round trip of seconds, late nodes pass for silent ones. A cure for that brought a collapse back: see
+    // `journal/bug-late-passed-for-silent.md`.
     (40_000_000_018, "last refused with Refused(TargetSilent)"),
     (40_000_000_048, "got WriterLost for Read"),
-    (40_000_000_088, "has waited"),
+    (40_000_000_098, "a write of 32 bytes by d000-36 on machine 1 has waited"),
     (40_000_000_118, "has waited"),
-    (40_000_000_188, "got Unknown"),
 ];
 
 pub(crate) fn is_expected(seed: u64, failure: &Failure) -> bool {

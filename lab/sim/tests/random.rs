@@ -121,6 +121,18 @@ fn a_connect_that_keeps_moving_ends_in_time() {
     assert_passes(11_000_000_749);
 }
 
+/// It wakes, wins an inbox whose other ends are gone, and looks for no heir.
+#[test]
+fn a_woken_standby_waits_for_no_heir_that_it_does_not_seek() {
+    assert_passes(FIRST_VIGIL + 1_084);
+}
+
+/// The writer's node fell silent before the target of the reader's move had started.
+#[test]
+fn a_report_outlasts_a_move_to_a_new_node_and_that_move_settles() {
+    assert_passes(FIRST_PATIENT + 59);
+}
+
 fn assert_passes(seed: u64) {
     let summary = sweep(seed..seed + 1, |_| ());
     assert!(summary.failures.is_empty(), "{summary}");

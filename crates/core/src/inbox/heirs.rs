@@ -32,7 +32,8 @@ impl Holder {
         let leader = self.replication.election.candidate(cx);
         let sound: Vec<_> = self.replication.standbys().filter(|it| it.overdue.is_none()).collect();
         if sound.is_empty() {
-            return cx.now.since(since) >= HEIR_PATIENCE && self.may_go_alone(cx);
+            let seeks_none = !self.must_be_shared(cx) && !self.state.is_stalled();
+            return (seeks_none || cx.now.since(since) >= HEIR_PATIENCE) && self.may_go_alone(cx);
         }
         // An heir that lost to this holder at a question which is not covered would drop its copy.
         let named = self.ledger.succession().filter(|it| it.leader == leader);

@@ -54,10 +54,18 @@ impl Holder {
         let slow = self.recall.as_mut().filter(|it| cx.now.since(it.since) >= READINESS_PATIENCE);
         let pollers = slow.map(|it| take(&mut it.pollers));
         self.wake_pollers(cx, pollers);
-        let Some(due) = self.recall.as_ref().map(|it| it.since + RECALL_PATIENCE) else { return };
-        if cx.now < due {
-            return cx.tick_by(due);
+        let Some(since) = self.recall.as_ref().map(|it| it.since) else { return };
+        // A reader may be behind several borrowers that have stalled, so each gets half the time of the last.
+        let patience = match self.passed_over.as_deref() {
+            Some(&(at, last)) if since.since(at) < RECALL_PATIENCE => {
+                (last / 2).max(READINESS_PATIENCE)
+            }
+            _ => RECALL_PATIENCE,
+        };
+        if cx.now < since + patience {
+            return cx.tick_by(since + patience);
         }
+        self.passed_over = Some(Box::new((cx.now, patience)));
         self.apply(cx, Command::PassLoan);
         // The next borrower may have stalled too, so the readers that cannot stall go first.
         self.borrowers.sort_unstable();

@@ -61,6 +61,19 @@ impl Holder {
         }
     }
 
+    /// A node that has only just started takes longer to report one that it has never heard. So a report is
+    /// not taken back while such a node is awaited. The reference asks again.
+    pub(super) fn on_ask_unreachable(&self, cx: &mut Context, id: ReferenceId) {
+        let is_unheard = |seat: &Seat| {
+            let is_awaited = !seat.is_attached() && !seat.is_straggler();
+            is_awaited && seat.named() != cx.id && !cx.peers.is_answering(seat.named())
+        };
+        let has_report = self.ledger.seats.get(id).is_some_and(|it| self.report.to(it).is_some());
+        if has_report || !self.ledger.seats.values().any(is_unheard) {
+            self.report_to(cx, id);
+        }
+    }
+
     /// One that is not attached is told when it attaches.
     pub(super) fn report_to(&self, cx: &mut Context, reference: ReferenceId) {
         if let Some(seat) = self.ledger.seats.get(reference).filter(|seat| seat.is_attached()) {

@@ -123,12 +123,22 @@ impl Inboxes {
         self.holders.get(&inbox).is_some_and(|holder| waits(holder))
     }
 
-    pub fn has_every_seat_attached(&self, cx: &Context, inbox: InboxId) -> bool {
-        // A straggler may never be back.
-        let is_settled = |seat: &Seat| {
-            seat.is_attached() || seat.is_straggler() || cx.peers.is_unreachable(seat.named())
+    /// `report` gives the unreachable node that a reference here has been told of. If this node has only just
+    /// started, its own mesh takes seconds to say the same.
+    pub fn has_every_seat_attached(
+        &self,
+        cx: &Context,
+        inbox: InboxId,
+        report: impl Fn(ReferenceId) -> Option<NodeId>,
+    ) -> bool {
+        let Some(holder) = self.holders.get(&inbox) else { return true };
+        let seats = &holder.ledger.seats;
+        let is_unreachable = |node| {
+            cx.peers.is_unreachable(node)
+                || !cx.peers.is_answering(node) && seats.keys().any(|id| report(id) == Some(node))
         };
-        self.holders.get(&inbox).is_none_or(|holder| holder.ledger.seats.values().all(is_settled))
+        // A straggler may never be back.
+        seats.values().all(|it| it.is_attached() || it.is_straggler() || is_unreachable(it.named()))
     }
 
     /// Stops acting for an inbox of which `reader` is the sole reader.

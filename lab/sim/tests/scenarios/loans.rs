@@ -211,9 +211,7 @@ fn a_read_does_not_wait_for_each_of_several_stalled_borrowers() {
     read_behind_stalled_borrowers(|from| Request::Read { from, max: 8 });
 }
 
-/// An open defect, asserted to fail: each borrower that was waiting first has its own two seconds.
 #[test]
-#[should_panic(expected = "the read waits for one borrower after another")]
 fn nor_does_another_borrower() {
     read_behind_stalled_borrowers(|from| Request::Borrow { from, max: 8 });
 }
