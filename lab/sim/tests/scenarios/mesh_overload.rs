@@ -329,6 +329,32 @@ fn a_swamped_node_that_is_cut_off_with_a_few_others_loses_the_rest_in_time() {
 }
 
 /// One peer keeps being missed and turning up again, as some always are behind a full queue.
+/// None of the few can be a witness, so only probes keep them in touch. Their cores keep turning to the lost.
+#[test]
+fn a_few_that_are_cut_off_together_keep_each_other_however_often_they_try_the_lost() {
+    let mut m = cluster(160);
+    // Each round takes the row of witnesses away that the last has left on top.
+    let mut bystanders = Vec::from_iter(m.machines());
+    for _ in 0..6 {
+        let row = m.witnesses(&m.roster(|it| bystanders.contains(&it), |_| false));
+        bystanders.retain(|it| !row.contains(it));
+    }
+    let few = Vec::from_iter(bystanders.into_iter().take(5));
+    let (centre, newcomer) = (few[0], few[4]);
+    let rest = Vec::from_iter(m.machines().filter(|it| !few.contains(it)));
+    rest.iter().chain(&few[1..4]).for_each(|&peer| m.watch(centre, peer).unwrap());
+    run(&mut m, 3 * SECOND);
+    m.strike(Fault::Partition(few.clone()));
+    for step in 0..200 {
+        run(&mut m, 100 * MS);
+        (0..8).for_each(|turn| m.watch(centre, rest[(8 * step + turn) % rest.len()]).unwrap());
+        if step == 150 {
+            m.watch(centre, newcomer).unwrap();
+        }
+    }
+    assert!(m.machines().all(|it| has_lost(&m, centre, it) != few.contains(&it)));
+}
+
 #[test]
 fn a_slow_network_does_not_keep_the_dead_for_the_sake_of_a_peer_that_comes_and_goes() {
     let (mut m, centre) = star(60);
