@@ -93,6 +93,8 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Cheaper turns, and a build with a profile](cheaper-turns.md)
 - [The peak fits on one machine](the-peak-fits.md)
 - [Where the time goes at the peak, on one machine](where-the-time-goes.md)
+- [The cliff at the peak, and where the time goes](the-cliff.md)
+- [The loop's system calls](the-loops-system-calls.md)
 - [Where the time goes at the peak, on real machines](where-the-time-goes-on-real-machines.md)
 - [The calm peak on real machines](the-calm-peak-on-real-machines.md)
 - [Why the peak does not fit one machine](peak.md)
