@@ -35,7 +35,6 @@ and `perf`'s samples were sorted by their times. The figure is the loop's user t
 | The three together, on half of a cluster beside de285743 on the other half | -3.2% | |
 | The last packet's expanded key is freed before the next is made | -0.8%; its own functions lost 0.5 µs of 53 | Kept |
 | The stack is no longer prefetched | -0.8%, +0.6% | Kept, as it is less code |
-| A sweep reads all references only while a holder lacks a standby | Not measured. It is 400 cold reads a second on each node | Kept. 2,000 seeds take exactly the same steps |
 | The shelves' blocks are prefetched too | -0.2% | Dropped: ec8adbe2 |
 | Four large blocks are shelved too | +0.8% | Dropped: ec8adbe2 |
 | The pages of libc, the vDSO and the statics are prefetched | +0.9% | Dropped: ec8adbe2 |
@@ -60,3 +59,5 @@ A turn runs through the channel, the transport, the codec, the core, the host an
 Only fewer turns, or a shorter protocol, will take much more off.
 
 A payload is still copied into the block that the transport keeps for repeats, and from there into the datagram. A block that shared the core's bytes would save one copy and one large allocation, which is about 1% by the profile. It was not built.
+
+Each sweep of the core still reads every reference, to find those that wait for a seat: 400 cold reads a second on each node. That is needed only while some holder lacks a standby.
