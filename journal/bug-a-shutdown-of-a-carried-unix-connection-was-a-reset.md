@@ -12,7 +12,7 @@ Any Unix client that shut down while its server's bytes waited in the stream met
 
 **Fix.** A relay that has a `control` stream ignores that fact. It needs none: the anchor leaves a byte unread until the stage's receipt, and `control` carries a reset.
 
-**The same mistake elsewhere.** A TCP connection to an anchor has no records but its bytes, and a declared path has no records. A door's offer has two bytes of its own, for a recall, which the worker always has a read waiting for.
+**The same mistake elsewhere.** A TCP connection to an anchor has no records but its bytes, and a declared path has no records. A door's offer has two bytes of its own, for a recall. The worker has a read waiting for those, so by reading they stay unread only if its program accepts, answers and exits while they are on their way. Its client would get the whole answer and then a reset. That was not reproduced.
 
 **A wrong guess.** My first test flooded the client, and passed without the fix. A write that fails tells the anchor of the refusal first, and then it never asks for the status.
 

@@ -212,6 +212,21 @@ fn a_dead_node_fails_the_calls_in_progress() {
 
 /// The last reader of a pipe that has ended, and of which "two" was set aside.
 async fn outliving_a_sharer(rig: &Rig, near: &Node, far: &Node) -> Stream {
+    if let Some(from) = try_to_outlive_a_sharer(rig, near, far).await {
+        return from;
+    }
+    for _ in 0..2 {
+        rig.0.restart(1).unwrap();
+        let far = Node::connect_at(rig.socket(1)).await.unwrap();
+        if let Some(from) = try_to_outlive_a_sharer(rig, near, &far).await {
+            return from;
+        }
+    }
+    panic!("nothing is ever set aside");
+}
+
+/// Nothing shows that a claim has left its node. If it has not, no byte is set aside.
+async fn try_to_outlive_a_sharer(rig: &Rig, near: &Node, far: &Node) -> Option<Stream> {
     let (from, to) = near.pipe().await.unwrap();
     let inbox = far.bind_datagram("sharer").await.unwrap();
     let sender = near.connect_to("sharer", None).await.unwrap();
@@ -231,16 +246,13 @@ async fn outliving_a_sharer(rig: &Rig, near: &Node, far: &Node) -> Stream {
     assert_eq!(cause(read), Cause::Disconnected);
     let patience = Some(Duration::from_secs(20));
     if near.wait(&[(from.as_ref(), Interest::Loss)], patience).await.unwrap().is_empty() {
-        // Nothing shows that a claim has left its node. This one has not, so no byte was set aside.
         assert_eq!(from.receive(9).await.unwrap().unwrap().data, "twoend");
-        rig.0.restart(1).unwrap();
-        let far = Node::connect_at(rig.socket(1)).await.unwrap();
-        return Box::pin(outliving_a_sharer(rig, near, &far)).await;
+        return None;
     }
     assert_eq!(from.status().await.unwrap().set_aside, 1);
     assert_eq!(from.receive(3).await.unwrap().unwrap().data, "end");
     to.close().await.unwrap();
-    from
+    Some(from)
 }
 
 fn a_lost_sharer_leaves_bytes_to_recover() {

@@ -531,17 +531,16 @@ fn read_all_that_was_saved_after_a_cut_of(keeper: usize) {
 
 fn saved_output_outlives_the_death_of_a_standby_as_the_arbiter_forgets() {
     // Each stream chooses for itself which keeper's node holds it, and on a busy machine they may differ.
-    let (rig, id, victim, dir) = loop {
+    let staged = (0..3).find_map(|_| {
         let dir = tempfile::tempdir().unwrap();
         let (rig, id, _) = start_and_fill_the_quota(dir.path());
         let inboxes = (0..rig.0.size()).flat_map(|it| client(&rig, it).inboxes(PATIENCE).unwrap());
         let shared = Vec::from_iter(inboxes.filter(|it| it.shared));
         // The output may have a third copy too. The victim is the standby that all the job's streams share.
         let is_common = |id: &&_| shared.iter().all(|it| it.mirrors.contains(id));
-        if let Some(&victim) = shared[0].mirrors.iter().find(is_common) {
-            break (rig, id, victim, dir);
-        }
-    };
+        Some((*shared[0].mirrors.iter().find(is_common)?, rig, id, dir))
+    });
+    let (victim, rig, id, dir) = staged.expect("the streams never share a standby");
     let id_of = |node| client(&rig, node).info(PATIENCE).unwrap().identity.id;
     let standby = (0..rig.0.size()).find(|&it| id_of(it) == victim).unwrap();
     rig.0.kill_arbiter();
