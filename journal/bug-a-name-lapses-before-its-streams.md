@@ -26,3 +26,6 @@ The simulator's arbiter is unchanged. It has such a longer lease only in runs th
 **Cost.** A command and a field in protocol 51; while a cluster speaks 50, nothing changes. Nor does it at the default `give-up`. Under a longer one, a machine that loses its power keeps its names for that long, so its services have no leader meanwhile. So does a daemon that dies with bytes of the arbiter's unread, or while it has no connection.
 
 **What remains.** A new generation of the arbiter knows no names, and holds the free ones for 10 s whatever the `give-up`. To hold them for longer would refuse every new name for up to ten minutes after a machine with a member has died. `ledger::tests::so_it_does_though_the_arbiter_restarts` is expected to fail.
+
+An independent test found that a daemon which hangs for 12 s and is then killed keeps its names for the whole `give-up`. The arbiter has ended its session by then, so its death closes no connection.
+`given_up::known_issue_nor_does_one_that_is_killed_after_it_has_hung` is expected to fail, and did in 30 of 30 runs.

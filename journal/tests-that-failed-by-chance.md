@@ -9,8 +9,8 @@ That is far better at finding a race than a lane is: the reset showed in 42 of 1
 
 | test | how often | cause | change |
 | --- | --- | --- | --- |
-| The three tests of `asynchronous::` that outlive a sharer | 1 of 3 lanes; 14 of 1,120 stagings alone | The test killed a node once that had answered a later call, and took that as proof that a claim had gone out. It had not reached the holder, which rightly set nothing aside, so the wait for a loss never ended. Why the claim lagged was not traced. | If no loss comes and every byte is still there, it stages the fault again, twice at most. 0 of 400 failed, and 8 staged twice. |
-| `jobs::saved_output_outlives_the_death_of_a_standby_as_the_arbiter_forgets` | 1 of 3 lanes; 0 of 20 alone | By the nodes' logs, only the output waited for a verdict, so the dead node was not the standby of the stage's reports. Those went on, and gave the true reason in other words. No byte was lost. | It starts anew until one node is the standby of all the job's streams, twice at most. |
+| The three tests of `asynchronous::` that outlive a sharer | 1 of 3 lanes; 14 of 1,120 stagings alone | The test killed a node once that had answered a later call, and took that as proof that a claim had gone out. It had not reached the holder, which rightly set nothing aside, so the wait for a loss never ended. Why the claim lagged was not traced. | If no loss comes and every byte is still there, it stages the fault again, three times at most. 0 of 400 failed, and 8 staged twice. |
+| `jobs::saved_output_outlives_the_death_of_a_standby_as_the_arbiter_forgets` | 1 of 3 lanes; 0 of 20 alone | By the nodes' logs, only the output waited for a verdict, so the dead node was not the standby of the stage's reports. Those went on, and gave the true reason in other words. No byte was lost. | It starts anew until one node is the standby of all the job's streams, three times at most. |
 | `sockets::servers::nor_does_that_crash_on_a_node_that_is_not_root`, which is expected to fail | By reading only | It would pass if the node's look for closed connections, twice a second, fell between a close and a crash. | It needs five clean ends in a row. |
 
 No assertion was changed in any of them. A second reader found that both repetitions had no bound at first, which would have hidden a holder that only sometimes sets bytes aside.

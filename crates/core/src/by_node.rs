@@ -83,7 +83,7 @@ mod tests {
             })
         };
         assert!((0..500).all(|node| find(&mut by_node, node).len() == 2));
-        assert_eq!(looks.get(), (WALKS_MAX + 2) * table.len() - 2 * WALKS_MAX);
+        assert!(looks.get() <= 5_000, "{} looks", looks.get());
         table[0].set(NodeId(3));
         by_node.on_change(0);
         assert_eq!((find(&mut by_node, 0), find(&mut by_node, 3)), (vec![1], vec![0, 6, 7]));

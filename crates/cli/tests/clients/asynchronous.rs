@@ -215,7 +215,7 @@ async fn outliving_a_sharer(rig: &Rig, near: &Node, far: &Node) -> Stream {
     if let Some(from) = try_to_outlive_a_sharer(rig, near, far).await {
         return from;
     }
-    for _ in 0..2 {
+    for _ in 0..3 {
         rig.0.restart(1).unwrap();
         let far = Node::connect_at(rig.socket(1)).await.unwrap();
         if let Some(from) = try_to_outlive_a_sharer(rig, near, &far).await {

@@ -8,13 +8,14 @@ use driftline_cluster::Plan;
 use driftline_faults::{Cluster, Impairment, Network};
 use driftline_node::control::{Request, Response};
 
-use crate::rig::{NODES, Rig, cause, eventually, pattern};
+use crate::rig::{NODES, Rig, cause, eventually, pattern, should_panic};
 
 crate::tests! {
     every_saved_byte_is_read_after_a_node_has_stood_still,
     so_it_is_after_all_nodes_have,
     so_it_is_after_the_network_has_delivered_nothing,
     under_a_long_give_up_a_silent_node_keeps_its_names_and_a_killed_one_does_not,
+    known_issue_nor_does_one_that_is_killed_after_it_has_hung,
 }
 
 const BYTES: usize = 50_000;
@@ -102,4 +103,26 @@ fn under_a_long_give_up_a_silent_node_keeps_its_names_and_a_killed_one_does_not(
     let accepting = std::thread::spawn(move || kept.accept());
     rival.connect_to("kept", None).unwrap();
     accepting.join().unwrap().unwrap();
+}
+
+/// Its session with the arbiter has run out by then, so its death closes no connection that could prove it.
+fn known_issue_nor_does_one_that_is_killed_after_it_has_hung() {
+    should_panic("a dead node has the name", || {
+        let plan = Plan::new(NODES, env!("CARGO_BIN_EXE_driftline").into());
+        let rig = Rig(Cluster::start(Plan { give_up: Duration::from_secs(600), ..plan }).unwrap());
+        let [rival, hung] = [0, 1].map(|node| rig.node(node));
+        let _listener = hung.listen("api", Framing::Bytes, 1).unwrap();
+        rig.0.pause(1);
+        eventually("its lease has run out", || {
+            matches!(rig.ask(0, Request::Roster), Response::Roster(it) if it.len() == NODES - 1)
+                .then_some(())
+        });
+        sleep(Duration::from_secs(5));
+        rig.0.kill(1);
+        sleep(Duration::from_secs(5));
+        if let Err(error) = rival.listen("api", Framing::Bytes, 1) {
+            assert_eq!(error.cause(), Cause::NameInUse);
+            panic!("a dead node has the name");
+        }
+    });
 }

@@ -531,7 +531,7 @@ fn read_all_that_was_saved_after_a_cut_of(keeper: usize) {
 
 fn saved_output_outlives_the_death_of_a_standby_as_the_arbiter_forgets() {
     // Each stream chooses for itself which keeper's node holds it, and on a busy machine they may differ.
-    let staged = (0..3).find_map(|_| {
+    let staged = (0..4).find_map(|_| {
         let dir = tempfile::tempdir().unwrap();
         let (rig, id, _) = start_and_fill_the_quota(dir.path());
         let inboxes = (0..rig.0.size()).flat_map(|it| client(&rig, it).inboxes(PATIENCE).unwrap());
