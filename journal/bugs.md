@@ -220,6 +220,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A move took a process to a node that was cut off from its peer](bug-a-move-goes-into-a-cut.md)
 - [A move in doubt dropped its reader's saved bytes](bug-a-move-in-doubt-drops-a-readers-bytes.md)
 - [A move killed a Rust program that wrote ahead to many streams](bug-a-move-killed-a-program-that-wrote-ahead.md)
+- [A move killed a stage with several writers](bug-a-move-killed-a-stage-with-several-writers.md)
 - [A move let a user steer a process of root's](bug-a-move-let-a-user-steer-a-root-process.md)
 - [A move missed the calls of a thread that had ended](bug-a-move-missed-the-calls-of-an-ended-thread.md)
 - [A move put off the refusal of a connection](bug-a-move-put-off-a-refusal.md)

@@ -196,3 +196,21 @@ assert write_in_child() == first";
     rig.ok(&rig.move_command("/usr/bin/python3"));
     assert_eq!(job.finish().expect(0, &[]).split_once('x').unwrap().1.len(), 32 << 20);
 }
+
+/// Each of them has a write that travels, and that may be saved before it asks again.
+#[test]
+fn a_move_keeps_a_stage_of_which_many_processes_are_in_long_writes() {
+    const LETTERS: &str = "abcdef";
+    const RECORDS: usize = 12;
+    let rig = rig();
+    let lines =
+        Vec::from_iter(LETTERS.chars().map(|it| format!("./writer {it} {RECORDS} 1 1048576")));
+    let mut job = rig.start("", &format!("true; {} & wait", lines.join(" & ")));
+    lines.iter().for_each(|it| await_full(&rig, it, 1));
+    rig.ok(&rig.move_command("true"));
+    job.collect();
+    let all = job.finish().expect(0, &[]);
+    for letter in LETTERS.bytes() {
+        assert_eq!(all.bytes().filter(|&it| it == letter).count(), RECORDS << 20);
+    }
+}
