@@ -137,6 +137,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 
 - [Twins: copying a program while it runs](twins.md)
 - [The steps of a move by a twin](moving-by-twin.md)
+- [The last stop of a twin's move, step by step](the-last-stop-step-by-step.md)
 - [What a twin is given besides memory](a-twins-kernel-state.md)
 - [Twins, jobs and services on separate machines](twins-on-separate-machines.md)
 - [Moving real jobs: any user, any size, and no silent harm](moving-real-jobs.md)
