@@ -53,12 +53,22 @@ No check was dropped, and nothing more is read before the stop than was.
 | A quiet machine: `5f87f94b` and `6e6ecc01`, which has other changes too | 11.2, 13.4, 13.5 | 11.5, 9.1, 6.6 |
 | The crowded cores, where other writes had 15 to 41: `de285743` and C | 67, 52, 47 | 58, 39, 58 |
 
-**No gain was shown for other programs.** In three turns of `scripts/bench-freeze` on the crowded cores, CRIU's own time varied by a factor of two, and so did the medians.
+For other programs, three turns of `scripts/bench-freeze` on the crowded cores showed nothing: CRIU's own time varied by a factor of two, and so did the medians.
 
 | median freeze | `sleep` | Python | `xz -T2` | a shell with children | 100 MiB |
 | --- | --- | --- | --- | --- | --- |
 | before | 14.9, 11.1, 10.4 | 19.2, 14.3, 17.0 | 23.7, 22.7, 24.5 | 23.3, 17.3, 27.9 | 17.7, 12.2, 17.8 |
 | after | 12.4, 10.3, 12.1 | 16.9, 17.0, 25.3 | 28.5, 23.6, 31.1 | 25.2, 15.3, 18.6 | 13.9, 12.5, 17.4 |
+
+So two clusters were run side by side, one of each build, and moved the same program by turns, 40 times each and 20 at 100 MiB. Both then meet the same noise. It was done once.
+
+| lower quartile, median and longest freeze | `de285743` | C |
+| --- | --- | --- |
+| `sleep` | 8.8, 9.9, 20.2 | 7.5, 9.6, 14.2 |
+| Python | 8.8, 9.6, 32.9 | 8.1, 8.6, 14.1 |
+| Python with eight more threads | 11.8, 12.6, 15.4 | 10.6, 11.2, 12.8 |
+| A shell with three children | 12.9, 13.7, 31.8 | 9.0, 10.0, 15.0 |
+| 100 MiB | 8.6, 9.4, 14.6 | 8.2, 8.4, 16.4 |
 
 ## What failed, and wrong guesses
 
