@@ -27,5 +27,7 @@ The simulator's arbiter is unchanged. It has such a longer lease only in runs th
 
 **What remains.** A new generation of the arbiter knows no names, and holds the free ones for 10 s whatever the `give-up`. To hold them for longer would refuse every new name for up to ten minutes after a machine with a member has died. `ledger::tests::so_it_does_though_the_arbiter_restarts` is expected to fail.
 
-An independent test found that a daemon which hangs for 12 s and is then killed keeps its names for the whole `give-up`. The arbiter has ended its session by then, so its death closes no connection.
+**What an independent test found.** With a `give-up` of 60 s, a leader's daemon was stopped for 12 s and then killed. Its member had dropped the silent connection, so no close proved the death, though its peers got its will. A worker that was lost 15 s later was not replaced, and living doors reset clients for 40 to 42 s, in three runs of three. Before the fix that took 4.3 s.
+The fix stays, since a name with two owners is worse. A peer that gets a will should tell the arbiter, which is a new message and was not built.
+A loss of power had such an outage already: 47 s at the leader's node before the fix, 54 s after it, and the whole `give-up` at the only worker's. Those were not traced.
 `given_up::known_issue_nor_does_one_that_is_killed_after_it_has_hung` is expected to fail, and did in 30 of 30 runs.
