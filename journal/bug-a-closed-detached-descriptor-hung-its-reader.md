@@ -1,6 +1,6 @@
 # A closed detached descriptor hung its reader
 
-Status: fixed, but for one case. Tests: the cases "a detached …" in `test_endings.py`. Of the eleven new ones, five hung or failed in good order and four hung on a failure; the other two guard the losses.
+Status: partly fixed. Tests: the cases "a detached …" in `test_endings.py`. Of the eleven new ones, five hung or failed in good order and four hung on a failure; the other two guard the losses.
 
 **Found by** an independent test of [the fix that caused it](bug-a-crash-under-tls-ended-its-stream-cleanly.md).
 
@@ -23,3 +23,15 @@ When the main thread ends by `SystemExit` while others run, a descriptor no long
 Its test, `test_a_detached_file_that_is_closed_just_before_sys_exit_ends_while_a_thread_runs_on`, is expected to fail.
 
 **Cost.** A needless loss if, 0.2 s after a clean close, that thread is handling an exception that has left some other `with` of the functions that were running at the `detach`. The branch for Python 3.10 was not run.
+
+## The fix guessed, and passed half an output for whole
+
+**Found by** an independent test of it. A program made a file of a detached stream and handed it to a helper, whose `with` failed. If a `finally` then took over 0.2 s, or the helper called `sys.exit(1)` while a thread ran on, the reader got half and a clean end.
+
+**Cause.** Only the functions that were running at the `detach` were looked at, and any later line of the main program was taken to show that no exit had closed the file.
+
+**Fix.** Both guesses are gone. An exception that has left a `with` of any other function puts the end off until it has been handled or has ended the thread. A file that was closed within 0.2 s of the main thread's `SystemExit` waits for the status.
+The cases "a detached file's with in a helper, and a slow finally" and "sys.exit(1) in a helper's with, while a thread runs on" show it.
+
+**Cost.** Two waits are back, since a wrong end is worse: `sys.exit(main())` just after the close while threads run on, and a long handler of an exception such as `queue.Empty`, which leaves a `with` of its own.
+Their cases were among the clean ones. The first is now of the kind that is expected to fail above, and the second is `test_so_does_one_whose_thread_then_handles_an_exception_from_another_with`.

@@ -12,3 +12,6 @@ Status: fixed. Test: the case "a child that is gone at once, while SIGCHLD is ig
 To heed `SIGCHLD` for the time of the start would change what the child inherits, and leave zombies of others.
 
 **Cost.** Such a child is started by `fork` and not `vfork`, and the program's handlers of forks run. Before Linux 6.15 its status is still unknown.
+
+**A bug of that fix,** which an independent test found. If the parent had closed its stdin and stdout, the socket for the pidfd got one of those numbers, and the child sent its byte into the stream. That socket now has a number above 2.
+The case "a child whose parent has no stdin or stdout, while SIGCHLD is ignored" shows it.

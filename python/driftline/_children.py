@@ -94,7 +94,10 @@ class Child:
                     self._pidfd = os.pidfd_open(self.process.pid)
                 return
             # It leaves no zombie, and may be gone with its status before its parent runs again.
-            ours, theirs = socket.socketpair()
+            ours, low = socket.socketpair()
+            # The child's standard streams would replace a lower number, and get the byte.
+            with low:
+                theirs = socket.socket(fileno=fcntl.fcntl(low, fcntl.F_DUPFD_CLOEXEC, 3))
             with ours, theirs:
                 yield introduce_itself
                 ours.setblocking(False)

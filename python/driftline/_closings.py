@@ -51,16 +51,16 @@ class Detached:
         if time.monotonic() < self._hung_up_at + _endings.DROP_SECONDS:
             return None
         is_in_progress = self._detachment.is_in_progress()
-        if self._detachment.has_failed():
-            return True
+        if (has_failed := self._detachment.has_failed()) is not False:
+            return has_failed
         return None if is_in_progress or (self._awaits_status and _endings.has_main_raised()) else False
 
     def on_main_raised(self) -> None:
-        self._awaits_status &= not self._is_open() and not self._detachment.precedes_the_exit()
+        self._awaits_status &= not self._is_open()
 
     def on_success(self) -> None:
         if not self._is_closed and not self._is_open():
-            self._is_lost |= self._work.has_failed or self._detachment.has_failed()
+            self._is_lost |= self._work.has_failed or self._detachment.has_failed() is not False
             self._is_closed = True
 
     def _is_open(self) -> bool:
@@ -70,7 +70,7 @@ class Detached:
 
 
 def on_main_raised() -> None:
-    """Other threads may put the exit off for ever, so what the main thread's end has not closed does not wait for it."""
+    """Other threads may put the exit off for ever, so what is still open at the main thread's end does not wait for it."""
     if _endings.has_left_a_thread():
         for it in list(_detached.values()):
             it.on_main_raised()

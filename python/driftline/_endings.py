@@ -146,30 +146,29 @@ class Detachment:
         frames = [it for it in _frames() if it.f_globals.get("__package__") != __package__ and _place(it)[0] != "ssl"]
         self._codes = {it.f_code for it in frames}
         self._site = frames and (frames[0].f_code, frames[0].f_lineno)
-        self._outermost_at = frames and frames[-1].f_lasti
 
     def is_in_progress(self) -> bool:
         """Whether its thread is still in that line, where it may have lost the processor as it drops the file."""
         top = sys._current_frames().get(self._thread)
         return bool(top) and (top.f_code, top.f_lineno) == self._site
 
-    def has_failed(self) -> bool:
-        """For another thread. It runs on meanwhile, so the signs are looked for in the order in which they show."""
-        error = _handled_by(self._thread)
+    def has_failed(self) -> bool | None:
+        """For another thread. It runs on meanwhile, so the signs are looked for in the order in which they show.
+
+        `None` while it handles an exception that has left a `with` of some other function, which may have had the file.
+        """
+        error, is_in_doubt = _handled_by(self._thread), False
         running = {it for it, _ in traceback.walk_stack(top)} if (top := sys._current_frames().get(self._thread)) else ()
         for entry in _trail(error, self._during):
             frame, code = entry.tb_frame, entry.tb_frame.f_code
-            if code in self._codes:
-                still_in = _with_blocks(code, frame.f_lasti) if frame in running else set()
-                if (code, entry.tb_lineno) == self._site or _with_blocks(code, entry.tb_lasti) - still_in:
+            still_in = _with_blocks(code, frame.f_lasti) if frame in running else set()
+            if (code, entry.tb_lineno) == self._site or _with_blocks(code, entry.tb_lasti) - still_in:
+                if code in self._codes:
                     return True
-        return self._fate.has_failed or (self.is_main and has_crashed())
-
-    def precedes_the_exit(self) -> bool:
-        """At the main thread's end: whether the call that made it had returned by then, as in `sys.exit(main())`."""
-        at = _main_frame.f_lasti
-        is_passed_on = _instruction(_main_frame) == _RERAISE or _with_blocks(_main_frame.f_code, at)
-        return at != self._outermost_at and not is_passed_on
+                is_in_doubt = True
+        if self._fate.has_failed or (self.is_main and has_crashed()):
+            return True
+        return None if is_in_doubt else False
 
 
 def _with_blocks(code, offset):
