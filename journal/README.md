@@ -94,6 +94,8 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [The peak fits on one machine](the-peak-fits.md)
 - [Where the time goes at the peak, on one machine](where-the-time-goes.md)
 - [The cliff at the peak, and where the time goes](the-cliff.md)
+- [What a cold turn costs in user space](what-a-cold-turn-costs.md)
+- [A node's memory at the peak](a-nodes-memory.md)
 - [The loop's system calls](the-loops-system-calls.md)
 - [Where the time goes at the peak, on real machines](where-the-time-goes-on-real-machines.md)
 - [The calm peak on real machines](the-calm-peak-on-real-machines.md)
@@ -201,6 +203,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [An audit from the outside](audit.md)
 - [An audit of the promises](audit-of-the-promises.md)
 - [Tests in lanes](tests-in-lanes.md)
+- [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [A second reading of the checks](second-reading-of-the-checks.md)
 - [A second reading of the tests that changed after 528560fc](second-reading-after-528560fc.md)
 - [A second reading of the tests that changed after 9078b33a](second-reading-after-9078b33a.md)

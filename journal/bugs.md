@@ -25,6 +25,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Partly fixed
 
+- [Eight seeds that fewer packets turned up](bug-eight-seeds-that-fewer-packets-turned-up.md)
 - [A call waited for a verdict in silence](bug-a-call-waited-for-a-verdict-in-silence.md)
 - [One client's close killed a whole Unix server](bug-a-clients-close-killed-a-unix-server.md)
 - [The monotonic clock went back in a move](bug-a-clock-went-back-in-a-move.md)
@@ -124,6 +125,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Fixed
 
+- [A shutdown of a carried Unix connection was a reset](bug-a-shutdown-of-a-carried-unix-connection-was-a-reset.md)
 - [A backup from protocol 50 opened unasked](bug-a-backup-from-protocol-50-opened-unasked.md)
 - [A borrower that waited to be readable was never woken for the end](bug-a-borrower-never-saw-the-end-as-readable.md)
 - [A brief pause has a slow opening refused](bug-a-brief-pause-refuses-a-slow-opening.md)
