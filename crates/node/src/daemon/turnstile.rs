@@ -17,10 +17,7 @@ const FROZEN_FOR_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Turnstile {
-    waiting: VecDeque<(ProcessId, NodeId, u64, Overlap, Instant)>,
-    pub wrote: Option<Instant>,
-    pub delay: Duration,
-    next: Option<Instant>,
+    waiting: VecDeque<(ProcessId, NodeId, u64, Overlap)>,
     under_way: Vec<UnderWay>,
 }
 
@@ -36,13 +33,12 @@ impl Turnstile {
     }
 
     pub fn push(&mut self, process: ProcessId, target: NodeId, tag: u64, overlap: Overlap) {
-        self.waiting.push_back((process, target, tag, overlap, Instant::now()));
+        self.waiting.push_back((process, target, tag, overlap));
     }
 
     pub fn pop(&mut self, now: Instant) -> Option<Input> {
         self.next_deadline(now).filter(|&at| at <= now)?;
-        let (process, target, tag, overlap, _) = self.waiting.pop_front()?;
-        self.next = Some(now);
+        let (process, target, tag, overlap) = self.waiting.pop_front()?;
         self.under_way.push(UnderWay { process, tag, has_place_until: now + UNANSWERED_FOR_MAX });
         Some(Input::Move { process, target, tag, overlap })
     }
@@ -59,13 +55,7 @@ impl Turnstile {
 
     /// When to try `pop`, if a move is waiting.
     pub fn next_deadline(&self, now: Instant) -> Option<Instant> {
-        let since = self.waiting.front()?.4;
-        static P: std::sync::LazyLock<[u32; 3]> = std::sync::LazyLock::new(|| ["K", "FLOOR", "HOLD"].map(|it| std::env::var(it).map_or(0, |it| it.parse().unwrap())));
-        let gap = self.delay.saturating_sub(Duration::from_micros(P[1].into())) * P[0];
-        let has_streams = self.wrote.is_some_and(|it| now < it + Duration::from_secs(1));
-        if let Some(at) = self.next.filter(|_| has_streams).map(|it| (it + gap).min(since + Duration::from_millis(P[2].into()))).filter(|&it| it > now) {
-            return Some(at.min(now + Duration::from_millis(100)));
-        }
+        self.waiting.front()?;
         let places =
             self.under_way.iter().map(|it| it.has_place_until).filter(|&until| now < until);
         if places.clone().count() < PLACES { Some(now) } else { places.min() }
