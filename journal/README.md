@@ -49,6 +49,8 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Two verdicts in the core and in the checkers](two-verdicts-in-the-core.md)
 - [The cost of the mesh: resting peers, fewer wake-ups, and its own part in an overload](the-cost-of-the-mesh.md)
 - [The mesh's work on an overloaded node](the-meshs-work-under-overload.md)
+- [What a node costs for being up](what-a-node-costs-for-being-up.md)
+- [What a fault costs the streams that it does not touch](what-a-fault-costs-bystanders.md)
 - [Faults on overloaded cores](faults-on-overloaded-cores.md)
 - [The collapse on one machine, with real processes](the-collapse-on-one-machine.md)
 - [The mesh](mesh.md)

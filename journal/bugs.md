@@ -440,6 +440,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [One user's many ends of one stream aborted the node that held it](bug-many-ends-of-one-stream-aborted-a-node.md)
 - [Thousands of FIFOs were lost with their standbys' node](bug-many-fifos-lost-with-their-standby.md)
 - [The mesh lost living peers in rare sequences of faults](bug-mesh-lost-living-peers.md)
+- [The small side of a partition gave itself up](bug-a-small-side-gave-itself-up.md)
 - [A move changed an `eventfd`, an `epoll` and pairs of sockets](bug-move-changed-counters-and-sockets.md)
 - [A move changed what the kernel held for a program](bug-move-changed-kernel-state.md)
 - [A move ended `O_ASYNC`, broke `mremap`, repeated a stop and changed files in `$TMPDIR`](bug-move-changed-signals-mappings-and-attributes.md)

@@ -1,7 +1,7 @@
 //! A time for each place in the roster, which only ever rises.
 //!
-//! Every node takes in a table of the whole roster six times a second, with cold caches. A calm table has one age for
-//! hundreds of neighbours, so it raises a *floor* under each block of places, and touches no place's own time.
+//! Every node takes in a table of the whole roster six times a second, with cold caches. An age that covers a whole
+//! block of places raises a *floor* under it, and a search for old times passes over the blocks whose floor is high.
 
 use std::ops::Range;
 
