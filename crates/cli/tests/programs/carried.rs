@@ -366,7 +366,9 @@ fn it_does_in_a_stage_that_is_never_to_move() {
 fn such_a_stage_stays_on_any_node() {
     let rig = Rig::new();
     let job = rig.start("--no-moves", "cat");
-    assert_ne!(rig.stage("cat")["node"], rig.stage("driftline")["node"]);
+    // Until it has been placed, `ps` lists it on its caller's node.
+    job.await_said(&["started on"], 1);
+    assert_ne!(rig.stage("cat")["node"], rig.stage("driftline")["node"], "{}", job.last_words());
     rig.fails(&rig.move_command("cat"), 1, &["--no-moves"]);
     job.finish().expect(0, &[]);
 }
