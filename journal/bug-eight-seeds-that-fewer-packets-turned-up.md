@@ -7,12 +7,12 @@ That one, 1000700947, is a move that waits for an earlier one to settle, which w
 
 | seed | how it showed | cause | fix |
 | --- | --- | --- | --- |
-| 9000000275 | A borrower waited 5.9 s | Three stalled borrowers had 2 s each | [Each gets half the time of the last](bug-stalled-borrowers-hold-a-read-up-in-turn.md) |
+| 9000000275 | A borrower waited 5.9 s | Three stalled borrowers had 2 s each | [All but the first get 1 s](bug-stalled-borrowers-hold-a-read-up-in-turn.md) |
 | 1000001084 | A read ended 0.58 s after its node woke | The nominee waited 350 ms for an heir, though it had asked no node to be one: the inbox needed no standby any more | It does not wait then |
 | 30000000059 | A reader was told that a dead node was reachable again; with that cured, its move took 6.7 s | It moved to a node that had started after the death, whose mesh took 4.3 s to report it | A holder takes no report back while it awaits a node that it has never heard. A move does not wait for a node that its reader has a report of. |
 | 7109 | A straggler's moves were refused | A drained node answered its search, and stopped within the 300 ms in which the search goes on | Open |
 | 3000000943 | A write's error came 0.1 s late | Large packets were cut, and the node whose frames were stuck was paused before it could give up. The other's clock began only then. | Open |
-| 35000000055 | A move took 7.8 s | Frames took 5 s to get round a cut of one way, with a tenth of all packets lost and two of five nodes dead | Open |
+| 35000000055 | A move took 7.8 s | Frames got round a cut of one way after 2.6 s. But the target kept its ticket back for 4.8 s more, as its mesh had the source out of step. A tenth of all packets were lost, and two of five nodes dead. The first guess was a slow detour. | Open |
 | 40000000038, 40000000098 | A needless `Lost`, and a write that waited for a minute | Both are behind round trips of 2 and 3 s, where [late nodes pass for silent ones](bug-late-passed-for-silent.md). They were not traced further. | Open |
 
 **Tests.** `nor_does_another_borrower`, `a_woken_standby_waits_for_no_heir_that_it_does_not_seek` and `a_report_outlasts_a_move_to_a_new_node_and_that_move_settles`. The open ones are pinned.

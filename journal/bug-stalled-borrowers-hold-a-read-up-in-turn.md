@@ -20,3 +20,4 @@ Seed 9000000275 met the open half: a borrower waited 5.9 s behind three that had
 Three take 3.5 s, and each further one 0.3 s, so the wait is still not bounded. `nor_does_another_borrower` passes.
 
 **Cost.** A healthy borrower that comes just after stalled ones has less time to give its bytes back before later ones are granted.
+That is why halving had been turned down above. So the time is now halved only once: each further borrower gets 1 s. Three take 4 s, and a read behind four or more is still late.

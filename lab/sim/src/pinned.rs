@@ -14,7 +14,7 @@ pub const PINNED: &[(u64, &str)] = &[
     (3_000_000_943, "but its write from 2.635497 to 6.394082 was still waiting"),
     // An old trail leads a straggler to a former holder that has crashed since, so its move is refused.
     (21_000_000_165, "was refused with PeerUnreachable"),
-    // With a tenth of all packets lost and two of five nodes dead, frames take 5 s to get round a cut of one way.
+    // With a tenth of all packets lost and two of five nodes dead, a move's two nodes stay out of step on a detour.
     (35_000_000_055, "had nothing in its way from 4.721954 to 10.867067"),
     // Behind a round trip of 2 s, a shared pipe's writer gets an error at the holder's crash, though a reader lives.
     (40_000_000_038, "got Lost for Write"),

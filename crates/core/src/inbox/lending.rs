@@ -55,17 +55,13 @@ impl Holder {
         let pollers = slow.map(|it| take(&mut it.pollers));
         self.wake_pollers(cx, pollers);
         let Some(since) = self.recall.as_ref().map(|it| it.since) else { return };
-        // A reader may be behind several borrowers that have stalled, so each gets half the time of the last.
-        let patience = match self.passed_over.as_deref() {
-            Some(&(at, last)) if since.since(at) < RECALL_PATIENCE => {
-                (last / 2).max(READINESS_PATIENCE)
-            }
-            _ => RECALL_PATIENCE,
-        };
+        // A reader may be behind several borrowers that have stalled. Any less time would fail healthy ones.
+        let follows_a_stall = since.since(self.passed_over) < RECALL_PATIENCE;
+        let patience = if follows_a_stall { RECALL_PATIENCE / 2 } else { RECALL_PATIENCE };
         if cx.now < since + patience {
             return cx.tick_by(since + patience);
         }
-        self.passed_over = Some(Box::new((cx.now, patience)));
+        self.passed_over = cx.now;
         self.apply(cx, Command::PassLoan);
         // The next borrower may have stalled too, so the readers that cannot stall go first.
         self.borrowers.sort_unstable();
