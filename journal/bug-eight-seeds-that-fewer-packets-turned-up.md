@@ -13,7 +13,8 @@ That one, 1000700947, is a move that waits for an earlier one to settle, which w
 | 7109 | A straggler's moves were refused | A drained node answered its search, and stopped within the 300 ms in which the search goes on | Open |
 | 3000000943 | A write's error came 0.1 s late | Large packets were cut, and the node whose frames were stuck was paused before it could give up. The other's clock began only then. | Open |
 | 35000000055 | A move took 7.8 s | Frames got round a cut of one way after 2.6 s. But the target kept its ticket back for 4.8 s more, as its mesh had the source out of step. A tenth of all packets were lost, and two of five nodes dead. The first guess was a slow detour. | Open |
-| 40000000038, 40000000098 | A needless `Lost`, and a write that waited for a minute | Both are behind round trips of 2 and 3 s, where [late nodes pass for silent ones](bug-late-passed-for-silent.md). They were not traced further. | Open |
+| 40000000038 | A writer got a needless `Lost` | Behind a round trip of 2 s, the standby's node was `Unreachable` about half of the time. The holder's was lost in such a moment, so the writer did not turn to the standby. | Open |
+| 40000000098 | A write waited for a minute | Behind a round trip of 3 s the holder drops each new standby: [late nodes pass for silent ones](bug-late-passed-for-silent.md) | Open |
 
 **Tests.** `nor_does_another_borrower`, `a_woken_standby_waits_for_no_heir_that_it_does_not_seek` and `a_report_outlasts_a_move_to_a_new_node_and_that_move_settles`. The open ones are pinned.
 

@@ -63,6 +63,11 @@ fn no_two_nominees_take_the_same_term() {
     varied::story(Kind::Harsh, 931_004_065).unwrap();
 }
 
+#[test]
+fn a_call_ends_under_a_longer_give_up() {
+    varied::story(Kind::Varied, FIRST_PATIENT + 7_701_700).unwrap();
+}
+
 /// A story's faults last for anything up to several times 8 s, so many end on either side of this `give-up`.
 fn limits(seed: u64) -> Limits {
     let give_up =
