@@ -18,6 +18,10 @@ That one, 1000700947, is a move that waits for an earlier one to settle, which w
 
 **Tests.** `nor_does_another_borrower`, `a_woken_standby_waits_for_no_heir_that_it_does_not_seek` and `a_report_outlasts_a_move_to_a_new_node_and_that_move_settles`. The open ones are pinned.
 
+A run used to report only its first violation, so a pin could hide a second. It now reports all, and each must match. That showed one more, in 40000000038: the reader beside the writer ends too.
+
+**Tried in vain.** In 40000000038, references turned to a standby that was unreachable but not suspected. The reader then got a needless `WriterLost` instead.
+
 **Cost.** A report can stand until a node that the holder has never heard answers or is lost.
 
 **Pins that went.** Seeds 8338, 1000000177, 3000000261, 31000000177, 35000000034, 40000000058, 40000000088 and 40000000188 now run otherwise and pass, and so does the story 30007701700. Their defects are not cured.

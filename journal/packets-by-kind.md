@@ -33,6 +33,10 @@ No message has changed, so none of this needs a new protocol.
 
 **Wrong guess.** Feeds and closes were at first kept out of replies too. But a queue's standby is often on its writer's node, where the feed answers the write and the receipt the feed's answer. That cost 0.6 packets a record, and as many a connection.
 
+**On a full network** the third change is not measured by the checks: `lab/sim/src/transports` does not mark writes as expecting an answer. With the mark, `busy_nodes_get_more_of_a_full_network_than_idle_ones` fails, at 24,500 writes a second for the 25,650 that it wants.
+Its result depends on the seed. Seeds 1 to 7 give 22,100 to 27,000 without the mark, and four pass; with it they give 22,000 to 26,100, and two pass. The means are 25,000 and 24,900.
+Ignoring the mark while the budget is congested gave 22,000 on the test's seed, and was dropped. So the test is as it was, and the transport meets its bound only on some seeds, with or without this change.
+
 ## Not kept
 
 | idea | gain | why not |
@@ -57,3 +61,11 @@ So the stream waits for a core behind other nodes' handshakes. With free process
 In the simulator the first made 21 of those 28 trips, the second 25, and both 25. On real nodes, with 50 readers on a machine whose load average was 600, the runs of one build differed by more than the builds did. It was taken out.
 
 **What stands in the way.** The handshakes must be cheaper, or run at a lower priority than streams, on every node of the machine. The front door's 27 ms fall in the same second, and were not traced.
+
+**Did these changes make it worse?** On 32 cores the queue's p99 was 116, 99 and 66 ms at 5f87f94b, and 127, 171 and 127 at 6e6ecc01; the front door's 55, 25 and 36, and 56, 65 and 75.
+On 14 cores of a shared machine, in turn, the cause was not found, since one build's runs differ by more than the builds do:
+
+| p99 of the queue's writes that meet a move, ms | 5f87f94b | de285743 | with only these changes | 6e6ecc01 or a little later |
+| --- | --- | --- | --- | --- |
+| The queue group alone | 41, 46, 73, 146 | 73, 168, 289, 63 | 77, 381, 55, 141 | 59, 75, 123, 68 |
+| A short form of the whole workload, seeds 1 to 3 | | 464, 423, 223 | 239, 278, 411 | 238, 439, 245 |

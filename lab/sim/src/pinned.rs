@@ -6,7 +6,7 @@
 
 use crate::failure::Failure;
 
-/// Each with the words that its failure must have.
+/// Each with words that a violation must have. Any other violation fails the seed as usual.
 pub const PINNED: &[(u64, &str)] = &[
     // A straggler's search is about to end when the drained node that it last asked stops, so its moves are refused.
     (7_109, "was refused with PeerUnreachable"),
@@ -16,8 +16,10 @@ pub const PINNED: &[(u64, &str)] = &[
     (21_000_000_165, "was refused with PeerUnreachable"),
     // With a tenth of all packets lost and two of five nodes dead, a move's two nodes stay out of step on a detour.
     (35_000_000_055, "had nothing in its way from 4.721954 to 10.867067"),
-    // Behind a round trip of 2 s, a shared pipe's writer gets an error at the holder's crash, though a reader lives.
-    (40_000_000_038, "got Lost for Write"),
+    // Behind a round trip of 2 s, a shared pipe's standby is unreachable just as its holder is lost. So the writer
+    // and the reader of a third node do not turn to it, and each gets an error.
+    (40_000_000_038, "p2500-31 got Lost for Write"),
+    (40_000_000_038, "p2500-12 got Lost for Read"),
     // Behind a round trip of seconds, late nodes pass for silent ones. A cure for that brought a collapse back: see
     // `journal/bug-late-passed-for-silent.md`.
     (40_000_000_018, "last refused with Refused(TargetSilent)"),
@@ -27,5 +29,7 @@ pub const PINNED: &[(u64, &str)] = &[
 ];
 
 pub(crate) fn is_expected(seed: u64, failure: &Failure) -> bool {
-    PINNED.iter().any(|&(pinned, words)| pinned == seed && failure.to_string().contains(words))
+    let is_pinned =
+        |line: &str| PINNED.iter().any(|&(it, words)| it == seed && line.contains(words));
+    failure.to_string().lines().all(is_pinned)
 }
