@@ -34,4 +34,5 @@ Its test, `test_a_detached_file_that_is_closed_just_before_sys_exit_ends_while_a
 The cases "a detached file's with in a helper, and a slow finally" and "sys.exit(1) in a helper's with, while a thread runs on" show it.
 
 **Cost.** Two waits are back, since a wrong end is worse: `sys.exit(main())` just after the close while threads run on, and a long handler of an exception such as `queue.Empty`, which leaves a `with` of its own.
-Their cases were among the clean ones. The first is now of the kind that is expected to fail above, and the second is `test_so_does_one_whose_thread_then_handles_an_exception_from_another_with`.
+Their cases were among the clean ones. They are now expected to fail, as `test_so_does_one_whose_function_has_returned_to_sys_exit` and `test_so_does_one_whose_thread_then_handles_an_exception_from_another_with`.
+A `close` of that file in a `finally` is taken at its word, as a stream's is, also if the program crashes later.

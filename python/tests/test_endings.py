@@ -715,6 +715,14 @@ class Endings(unittest.TestCase):
         self.ends_at_once(program)
 
     @unittest.expectedFailure
+    def test_so_does_one_whose_function_has_returned_to_sys_exit(self) -> None:
+        self.ends_at_once("""
+            def main():
+                threading.Thread(target=linger).start()
+                with open(out().detach(), 'wb') as f: f.write(b'all')
+            sys.exit(main())""")
+
+    @unittest.expectedFailure
     def test_so_does_one_whose_thread_then_handles_an_exception_from_another_with(self) -> None:
         self.ends_at_once("""
             with open(out().detach(), 'wb') as f: f.write(b'all')
