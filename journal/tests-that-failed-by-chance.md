@@ -12,6 +12,7 @@ That is far better at finding a race than a lane is: the reset showed in 42 of 1
 | The three tests of `asynchronous::` that outlive a sharer | 1 of 4 lanes; 14 of 1,120 stagings alone | The test killed a node once that had answered a later call, and took that as proof that a claim had gone out. It had not reached the holder, which rightly set nothing aside, so the wait for a loss never ended. Why the claim lagged was not traced. | If no loss comes and every byte is still there, it stages the fault again, three times at most. 0 of 400 failed, and 8 staged twice. |
 | `jobs::saved_output_outlives_the_death_of_a_standby_as_the_arbiter_forgets` | 1 of 4 lanes; 0 of 20 alone | By the nodes' logs, only the output waited for a verdict, so the dead node was not the standby of the stage's reports. Those went on, and gave the true reason in other words. No byte was lost. | It starts anew until one node is the standby of all the job's streams, three times at most. |
 | `carried::such_a_stage_stays_on_any_node` | 1 of 3 runs of its module; 2 of 80 alone | It found its stage on the caller's node. It had not waited for the stage to be placed. | It waits for that. 0 of 400 failed. |
+| `signals::a_restore_that_waits_for_ever_costs_only_that_move` | 1 of 16 runs of the tests that move a stage as soon as they have started it | The same: the placement was under way, so the move was refused as a second one. | Eight such tests wait for the stage's pid. To wait for that in every lookup failed two tests, since an idle worker has none. Only calls right after a start were searched for. |
 | `sockets::servers::nor_does_that_crash_on_a_node_that_is_not_root`, which is expected to fail | By reading only | It would pass if the node's look for closed connections, twice a second, fell between a close and a crash. | It needs five clean ends in a row. |
 
 No assertion was changed in any of them. A second reader found that both repetitions had no bound at first, which would have hidden a holder that only sometimes sets bytes aside.
