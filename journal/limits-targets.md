@@ -58,5 +58,5 @@ Each figure is of three runs on 32 EPYC cores that took turns with 5f87f94b, unl
 | Each open bug has a test that is expected to fail | **Missed.** The known issues say "No test yet" where none has been written. |
 | The eased limits and checkers are undone | One of 13 is. Nine seeds are pinned, [five of them new](bug-eight-seeds-that-fewer-packets-turned-up.md). Eight earlier pins and seed 7,543 no longer fail, with no cure. |
 | The tests that were replaced are as strict | Three that an independent reader found weaker are restored. One bound stays raised from 10 to 310 ms, within its promise, and `by_node`'s count of looks from 2,000 to 5,000. The test that a killed node's names are freed needs only one of three. |
-| The latest independent tests find nothing | Three tests of 0.2.0 found 37 new bugs. Four tests of the fixes found 22 more, of which 15 were regressions; the open ones are among the known issues. Two tests of the work on speed and its fixes found three regressions and five older bugs, of which five are open. |
+| The latest independent tests find nothing | Three tests of 0.2.0 found 37 new bugs. Four tests of the fixes found 22 more, of which 15 were regressions; the open ones are among the known issues. Two tests of the work on speed and its fixes found three regressions and five older bugs. One regression and four of the older ones are open. |
 | The last check of all promises, and the final figures | Not begun. |

@@ -34,3 +34,5 @@ Each row counts runs of the code of its hour, so they are of several commits.
 | `arbiter`, the rehearsal and the upgrade | 4 to 6 | 1 each | 0 |
 
 `timed`, `benches`, `narrow` and the audit did not run: their deadlines mean nothing on shared cores. So few runs cannot rule out a test that fails once in twenty.
+
+`start_times::a_stage_fails_if_the_server_of_those_files_dies` failed in 1 of 64 crowded runs, as its stage said "Connection reset by peer" and not that its warden had gone. By reading, a send meets a reset if the dead warden had left orders unread, and only a broken pipe was recognised. Both are now.

@@ -85,3 +85,11 @@ The first trials of the scheduler ran on three cores beside compilers. The same 
 
 Splitting functions into hot and cold parts and a better placement of blocks (`-split-machine-functions`, `-enable-ext-tsp-block-placement`) gained nothing: 26.5, 25.5 and 26.1 cores, in turn with 26.3, 25.9 and 25.1 without.
 The training now has 130 nodes for 40, so that the mesh's code for large clusters is not compiled as cold. That was not measured alone.
+
+## What stands in the way
+
+- **The kernel takes 11 cores** at the peak, about as much as for the floor. The target leaves 10 for everything else, of which the floor itself uses 4.7.
+- **The rest is flat.** A turn runs once through six layers and [finds each cold](what-a-cold-turn-costs.md). No function has over 0.7 cores.
+- **An idle node still sends 24 packets a second,** since [each rate is a term of a deadline](what-a-node-costs-for-being-up.md).
+- **The opening is moves,** at 15 to 17 packets for each stage that starts elsewhere, and [two checks of signatures](a-signed-handshake.md) on each side of a first contact.
+- **The cliff has only moved.** A machine that is full enough for a write to take 3.7 ms on average still has it, since a returned write must be on two nodes.

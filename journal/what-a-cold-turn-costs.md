@@ -1,7 +1,7 @@
 # What a cold turn costs in user space
 
 **Problem.** At the peak, 11.6 of 26 cores go to computing, in 2,000 processes that each wake cold. The changes below take an estimated **4 to 5% off the loop's user time**, which is about 2% of all.
-Far more was needed.
+Far more was needed, and the largest of them has had to go again.
 
 ## Where it went
 
@@ -29,7 +29,7 @@ and `perf`'s samples were sorted by their times. The figure is the loop's user t
 
 | change | the loop's user time, in each run | state |
 | --- | --- | --- |
-| Shelves of freed blocks up to 264 bytes, in front of `malloc` | -3.8%, -2.6% | Kept: `locality/recycler.rs` |
+| Shelves of freed blocks up to 264 bytes, in front of `malloc` | -3.8%, -2.6% | Taken out: 0b4185e0, [see below](#the-shelves-crashed-the-compiler) |
 | What a frame or an effect will touch is prefetched, in stages | -3.1%, -1.2%, -3.1%, -0.2% | Kept |
 | The core's table of one miss also serves channels, links and the host | Not measured alone | Kept |
 | The three together, on half of a cluster beside de285743 on the other half | -3.2% | |
@@ -45,6 +45,12 @@ and `perf`'s samples were sorted by their times. The figure is the loop's user t
 To remove each allocation where it is made would have taken about a dozen changes, most of which keep a buffer for each stream. The shelves take 16 KiB a node at most, and a hundred lines with `unsafe`.
 
 In a later profile of the whole peak, at 63ee57c1, glibc's allocator had 0.5 cores for 1.5. That commit has other work too, and some of the misses have only moved to the code that fills the blocks.
+
+## The shelves crashed the compiler
+
+With them, the last step of `scripts/build-release` ended in a segmentation fault of rustc 1.95, in two tries of two with thin LTO. No test builds with a profile, so only the final benchmark showed it.
+Under a debugger, LLVM was emitting a function of AWS-LC's that makes a zeroed `Box`, and that named a global which had been deleted. Probably that was the global allocator's function for zeroed blocks.
+The same build with the same profile passed without the `global_allocator`. The shelves were taken out, since a profile gains far more than their 3% of user time. The figures of 63ee57c1 and 6e6ecc01 include them.
 
 ## Wrong guesses
 

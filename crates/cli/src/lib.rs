@@ -36,9 +36,6 @@ use driftline_codec::Release;
 
 pub use self::lab::Lab;
 
-#[global_allocator]
-static ALLOCATOR: driftline_locality::Recycler = driftline_locality::Recycler;
-
 /// Moves processes between machines while their pipes, sockets and connections keep working.
 #[derive(Parser)]
 #[command(name = "driftline", version = VERSION.get().map(String::as_str), max_term_width = 100)]

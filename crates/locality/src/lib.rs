@@ -4,9 +4,7 @@
 //! longer than one. So a turn costs as much as it has reads that wait for each other.
 
 mod prefetch;
-mod recycler;
 mod table;
 
 pub use prefetch::{prefetch, prefetch_bytes, prefetch_first, prefetch_front};
-pub use recycler::Recycler;
 pub use table::Table;
