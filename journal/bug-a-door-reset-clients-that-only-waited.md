@@ -11,3 +11,13 @@ Status: fixed. Tests: `services::exits::clients_wait_through_the_exits_of_a_serv
 To count simply from the first refusal would break the promise of 5 s: a try can wait 4.4 s for a dead node before it is refused. So for 4 s after the loss of a node, the old count from the arrival holds.
 
 **Cost.** With a slow arbiter, a connection to a service that has no worker is reset later than after 4 s.
+
+## That fix reset some clients late
+
+**Found by** CI, where `a_door_that_is_cut_off_with_another_controller_and_no_worker_resets_in_time` waited 7.5 s. With 40 to 60 copies at a time it failed in 8 of 80 runs, in 7 of 60 at de285743, and in none of 60 at 5f87f94b.
+
+**Cause.** By reading and by the times, a first try can be refused after some 3.5 s of waiting for silent nodes, which is before any is lost. That time passed for a wait behind busy workers, and the next try had no deadline.
+
+**Fix.** The count from the arrival also holds while the door's node suspects another. The test then passed 120 of 120 such runs.
+
+**Cost.** While a node is suspected, a client that has waited for over 4 s behind busy workers is reset if they all exit.

@@ -48,7 +48,7 @@ In a later profile of the whole peak, at 63ee57c1, glibc's allocator had 0.5 cor
 
 ## The shelves crashed the compiler
 
-With them, the last step of `scripts/build-release` ended in a segmentation fault of rustc 1.95, in two tries of two with thin LTO. No test builds with a profile, so only the final benchmark showed it.
+With them, the last step of `scripts/build-release` ended in a segmentation fault of rustc 1.95, in four tries of four with thin LTO. With full LTO, one link of `driftline` passed. No test builds with a profile, so only the final benchmark showed it.
 Under a debugger, LLVM was emitting a function of AWS-LC's that makes a zeroed `Box`, and that named a global which had been deleted. Probably that was the global allocator's function for zeroed blocks.
 The same build with the same profile passed without the `global_allocator`. The shelves were taken out, since a profile gains far more than their 3% of user time. The figures of 63ee57c1 and 6e6ecc01 include them.
 

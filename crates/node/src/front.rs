@@ -46,7 +46,7 @@ pub struct Setup<'a> {
 #[allow(unused_variables)]
 pub trait Front {
     /// For each turn of the loop.
-    fn attend(&self, losses: u64, is_isolated: bool) -> Orders {
+    fn attend(&self, losses: u64, suspects_any: bool, is_isolated: bool) -> Orders {
         Orders::default()
     }
     /// For about once a second.

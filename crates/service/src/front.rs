@@ -61,9 +61,9 @@ fn start(setup: Setup, programs: &mut Programs) -> Rc<dyn Front> {
 }
 
 impl Front for Services {
-    fn attend(&self, losses: u64, is_isolated: bool) -> Orders {
-        if self.losses.replace(losses) != losses {
-            self.doors.lost_a_node_at.set(Some(Instant::now()));
+    fn attend(&self, losses: u64, suspects_any: bool, is_isolated: bool) -> Orders {
+        if self.losses.replace(losses) != losses || suspects_any {
+            self.doors.missed_a_node_at.set(Some(Instant::now()));
         }
         self.is_isolated.set(is_isolated);
         let (mut registry, mut replicas) = (self.registry.borrow_mut(), self.replicas.borrow_mut());

@@ -13,7 +13,7 @@ impl Daemon {
     pub(super) fn attend_services(&mut self) {
         let is_isolated = self.links.liveness.is_isolated();
         self.host.roster().refresh(|| self.peers.listed().collect());
-        let orders = self.front.attend(self.links.losses, is_isolated);
+        let orders = self.front.attend(self.links.losses, self.links.suspects_any(), is_isolated);
         let reply = |(asker, it)| Notice::Reply(asker, Ok(control::Response::Service(it)));
         self.host.notices.extend(orders.replies.into_iter().map(reply));
         orders.to_wake.into_iter().for_each(|it| self.host.wake_one(it));

@@ -60,8 +60,8 @@ pub(crate) struct Doors {
     pub outbound: Pool,
     /// This node can save no write, and has given up the nodes that it used.
     pub is_cut_off: Cell<bool>,
-    /// When this node last gave another up.
-    pub lost_a_node_at: Cell<Option<Instant>>,
+    /// When this node last suspected another, or gave one up.
+    pub missed_a_node_at: Cell<Option<Instant>>,
     names: Names,
     /// The sockets that the last daemon left, and those that this one leaves to the next.
     pub kept: RefCell<Kept>,
@@ -77,7 +77,7 @@ impl Doors {
             inbound: fifths(4),
             outbound: fifths(1),
             is_cut_off: false.into(),
-            lost_a_node_at: None.into(),
+            missed_a_node_at: None.into(),
             names,
             kept: kept.into(),
             is_handing_over: false.into(),

@@ -1,7 +1,7 @@
 //! How long a connection goes on asking for a service that has no worker at all, as one is being replaced.
 //!
-//! The time that it spends queued behind busy workers does not count. But a try that ends with the loss of a node may
-//! have been waiting for that node, and the client is due an answer within five seconds of the fault.
+//! The time that it spends queued behind busy workers does not count. But a try that ends while a node is silent, or with
+//! its loss, may have been waiting for that node, and the client is due an answer within five seconds of the fault.
 
 use std::time::{Duration, Instant};
 
@@ -15,7 +15,7 @@ pub(super) struct Vacancy {
     lasted: Duration,
     /// How many connections its door had seen accepted, at the last refusal.
     accepted: u64,
-    /// After the loss of a node, even a try that is not refused ends then.
+    /// Once a node is missed, even a try that is not refused ends then.
     deadline: Option<Instant>,
 }
 

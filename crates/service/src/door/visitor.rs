@@ -86,7 +86,7 @@ impl Visitor {
     ) -> State {
         let Route { name, is_service, .. } = &self.route;
         self.tally.was_refused.set(result.is_err());
-        let (accepted, loss) = (self.tally.accepted.get(), self.doors.lost_a_node_at.get());
+        let (accepted, loss) = (self.tally.accepted.get(), self.doors.missed_a_node_at.get());
         match result {
             // A message is read whole, so each connection could hold megabytes that no quota counts.
             Ok(Reply::Opened(Opened { framing: Some(Framing::Messages), .. })) => {
