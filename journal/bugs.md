@@ -6,6 +6,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Open
 
+- [A twin's stack began elsewhere than its original's](bug-a-twins-stack-began-elsewhere.md)
 - [A stage was blamed for a stranger's file](bug-a-stage-was-blamed-for-a-strangers-file.md)
 - [A node of a dropped authority is still heard](bug-a-node-of-a-dropped-authority-is-still-heard.md)
 - [Sends succeed after a moved client's shutdowns](bug-sends-succeed-after-a-moved-clients-shutdowns.md)

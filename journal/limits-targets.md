@@ -31,17 +31,17 @@ Each figure is of three runs on 32 EPYC cores that took turns with 5f87f94b, unl
 
 | target | 5f87f94b | result |
 | --- | --- | --- |
-| The wait at the peak on twice the floor's cores: 10 ms | 12.9, 6.4, 9.2 | Not yet measured with a profile. Without one, 21 ms in one run on a host that withheld 1.1 cores, where de285743 had 35 s. |
-| Cores over the floor's: 1.4 | 1.7 to 1.8 | Not yet measured with a profile. Without one, 24.3 cores, or 1.6. |
-| The wait on 32 quiet cores: 2.5 ms | | Not run. No Xeon was to be had. |
-| The opening in half the time; 12 GiB | 33 to 35 s; 16.9 GiB | **Missed:** 28.6 s and 12.6 GiB, in that one run. |
+| The wait at the peak on twice the floor's cores: 10 ms | 15,576 (a core withheld), 8.0, 6.4 | 2.91, 2.47, 2.98 at ed0b5621, on 32 cores. That was 1.9, 2.3 and 2.2 times the floor's, so **only the first run shows it.** |
+| Cores over the floor's: 1.4 | 1.62, 1.62, 1.80 | **Missed:** 1.49, 1.79, 1.76. The cores fell from 26.3 to 27.2 to 24.7 to 25.1, and the floor varied from 13.8 to 16.8. |
+| The wait on 32 quiet cores: 2.5 ms | As above | **Missed:** 2.98 in the worst of those runs. No Xeon was to be had. |
+| The opening in half the time; 12 GiB | 31 to 34 s; 16.9 to 17.3 GiB | **Missed:** 22 to 27 s, and 12.6 to 12.7 GiB. |
 | Untouched writes that meet a move, under faults: 20 ms | 5.8, 7.6 and 11.4 s, with 5 to 7 cores withheld | **Missed:** 1.3, 0.7 and 1.7 s at 6e6ecc01. All six runs broke promises, so none counts. Those of 6e6ecc01 gave up 60 to 83 living nodes, [which is cured](bug-a-small-side-gave-itself-up.md): one later run on a busy machine gave up none, waited 5.6 s and had 57 late errors. See [what a fault costs](what-a-fault-costs-bystanders.md). |
 | `rebalance.toml`, its worst group: 10 ms | 116, 99, 66 | **Missed, and worse:** 127, 171, 127 at 6e6ecc01. The cause was [not found](packets-by-kind.md). |
 | Unmodified programs, by `scripts/bench-meeting`: 5 ms | 11.2, 13.4, 13.5 | **Missed:** 11.5, 9.1, 6.6 at 6e6ecc01. See [the steps](the-last-stop-step-by-step.md). |
 | Real pipelines get no slower | | `bench-run` is within 4%, on a shared machine. Python's small writes looked slower, in builds that differed in LTO; that is not settled. |
 | Each change to the protocol has an independent test under faults | | The handshake, releases, shared writes, dead peers and names had one. A moved writer's new field had moves but no faults. |
 
-**What the fixes before this work cost the peak** is not resolved: de285743 waited 12.6, 8.6 and 7.5 ms on 26.1 cores, in turn with the first row's runs on 26.1.
+**What the fixes before this work cost the peak** is not resolved: de285743 waited 12.6, 8.6 and 7.5 ms on 26.1 of 30 cores, in turn with 12.9, 6.4 and 9.2 ms on 26.1 at 5f87f94b.
 
 ## Ordinary work
 
