@@ -10,6 +10,8 @@ use crate::{Injector, Thread, args, procfs};
 
 /// The fields of `stat` in the order of a `prctl_mm_map`. The break is not among them.
 const IN_STAT: [usize; 11] = [26, 27, 45, 46, 47, 47, 28, 48, 49, 50, 51];
+/// The kernel wants some code.
+const END_OF_CODE: usize = 1;
 const BREAK: usize = 5;
 const FIRST_FIELD_AFTER_NAME: usize = 3;
 
@@ -21,6 +23,13 @@ pub(super) struct Landmarks {
 }
 
 impl Landmarks {
+    /// Those of a process with no arguments and no environment, which are all at this address.
+    pub fn empty(at: u64) -> Self {
+        let mut addresses = [at; IN_STAT.len()];
+        addresses[END_OF_CODE] += 1;
+        Self { addresses, ..Self::default() }
+    }
+
     pub fn read_all(processes: &[Injector]) -> io::Result<Vec<Self>> {
         let breaks = Injector::call_all(processes.iter().map(|it| (it, libc::SYS_brk, [0])));
         processes.iter().zip(breaks).map(|(it, its)| Self::read(it.thread, its?)).collect()

@@ -151,6 +151,8 @@ impl Receiver {
         let mut run =
             |script: &mut Script| puppets.run(self.process, &std::mem::take(script), site);
         let script = &mut Script::default();
+        // A `ps` would look for its arguments where its first stack was, and so make a stack above that grow.
+        Landmarks::empty(ROOM.start).set(script, None);
         for gone in self.map.ranges(is_programs).without(kept).iter() {
             script.call(libc::SYS_munmap, args![gone.start, size(&gone)]);
         }

@@ -20,6 +20,8 @@ struct Node {
     registers: Registers,
     /// What it sends goes nowhere, and the answer is an error.
     is_cut_off: bool,
+    /// It reads the twin's command line at every step, as a `ps` might.
+    is_curious: bool,
 }
 
 pub fn run(is_first: bool, program: &str, moves: u32) {
@@ -27,7 +29,12 @@ pub fn run(is_first: bool, program: &str, moves: u32) {
     // SAFETY: the call takes three numbers. The program is to inherit nothing from whoever runs the tests.
     unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
     let link = io::stdin().as_fd().try_clone_to_owned().unwrap().into();
-    let mut node = Node { link, registers: Registers::default(), is_cut_off: false };
+    let is_curious = program.ends_with("command_line_is_read");
+    let mut node = Node { link, registers: Registers::default(), is_cut_off: false, is_curious };
+    if is_curious {
+        // SAFETY: the call takes a number. From now on every stack ends at the same address.
+        unsafe { libc::personality(libc::ADDR_NO_RANDOMIZE as _) };
+    }
     if is_first {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(["program", program]).stdin(Stdio::null()).stdout(Stdio::piped());
@@ -76,7 +83,10 @@ impl Node {
 
     fn receive(&mut self) -> io::Result<()> {
         let errors = (errors_name(), io::stderr().as_fd().try_clone_to_owned()?);
-        let mut twin = Twin::spawn(Command::new("true"), PROGRAM.0, vec![errors])?;
+        let mut command = Command::new("true");
+        // These put its arguments below the program's stack, where one in 2,000 has them by chance.
+        command.args((0..10).filter(|_| self.is_curious).map(|_| "x".repeat(100_000)));
+        let mut twin = Twin::spawn(command, PROGRAM.0, vec![errors])?;
         twin.follow(self, u64::MAX)?;
         let mut length = [0; 8];
         self.read_exact(&mut length)?;
@@ -173,6 +183,9 @@ impl Read for Node {
         if self.is_cut_off {
             std::thread::sleep(Duration::from_millis(10));
             return Err(io::ErrorKind::TimedOut.into());
+        }
+        if self.is_curious {
+            fs::read("/proc/2/cmdline").ok();
         }
         self.link.read(into)
     }

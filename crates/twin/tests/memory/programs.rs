@@ -13,7 +13,7 @@ use std::time::Duration;
 use libc::*;
 
 /// The name of each test, its program, and how often that is moved.
-pub const ALL: [(&str, fn(), u32); 10] = [
+pub const ALL: [(&str, fn(), u32); 11] = [
     ("mappings_that_change_at_random_are_carried", churn, 40),
     ("the_parts_of_a_split_mapping_join_again", rejoin, 20),
     ("writes_are_carried_after_mremap_has_joined_a_neighbour", adjoin, 20),
@@ -22,6 +22,7 @@ pub const ALL: [(&str, fn(), u32); 10] = [
     ("pages_that_a_direct_read_fills_are_carried", read_directly, 24),
     ("a_program_that_writes_faster_than_the_copy_moves", scribble, 3),
     ("a_stack_and_a_heap_grow_across_moves", grow, 20),
+    ("no_stack_grows_when_a_twins_command_line_is_read", keep_constant, 2),
     ("a_32_bit_call_is_not_taken_for_a_harmless_one", advise_by_interrupt, 20),
     ("known_issue_a_mapping_made_during_a_move_does_not_join_an_older_one", overlay, 1000),
 ];
