@@ -460,6 +460,42 @@ fn a_warden_does_not_hear_what_others_write() {
     assert!(!is_heard("a"), "another program has made work for the warden");
 }
 
+/// A warden looks through the machine's processes for what a stage may have passed them. That borrows their files,
+/// so it is the warden that closes one which they let go of just then.
+#[test]
+fn a_stage_is_not_blamed_for_a_strangers_file_that_its_warden_has_looked_at() {
+    // About one look in 500 meets a close, so many processes share its table of descriptors.
+    const STRANGER: &str = r#"
+#include <sched.h>
+#include <sys/wait.h>
+int main(void) {
+    for (int count = 0; count < 200; count++)
+        if (!syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0, 0, 0, 0)) return getchar(), 0;
+    dup2(0, 3); puts("ready"); fflush(stdout);
+    for (int count = 1; count % 1000 || waitpid(-1, 0, WNOHANG) >= 0; count++)
+        dup2(open("strangers", O_WRONLY), 3), close(4);
+}
+"#;
+    const STAGE: &str = "/usr/bin/python3 -c 'import socket
+socket.socket(socket.AF_UNIX).close(); open(\"local/data\").close(); print(flush=True); input()'";
+    let apart = Apart::new();
+    super::signals::compile_with(&apart, "stranger", STRANGER, &[]);
+    apart.write("strangers", "");
+    let mut job = apart.start("", STAGE);
+    job.read_line();
+    // What is written through the node's or the machine's own mounts is never heard of.
+    let mut unshare = Command::new("unshare");
+    let mut stranger =
+        Job::start(unshare.args(["--mount", "./stranger"]).current_dir(apart.path()));
+    assert_eq!(stranger.read_line(), "ready");
+    // The target refuses it, so the same warden judges the next try.
+    let command = apart.move_command("/usr/bin/python3");
+    (0..15).for_each(|_| apart.fails(&command, 1, &["local/data"]));
+    stranger.finish().expect(0, &[]);
+    job.feed(b"\n");
+    job.finish().expect(0, &[]);
+}
+
 /// Names that others make are still heard, and here the stage's own write comes after thousands of them.
 #[test]
 fn a_warden_that_is_far_behind_misses_no_write_of_its_stage() {

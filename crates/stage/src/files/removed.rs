@@ -48,10 +48,12 @@ impl Warden {
         let Some(any) = files.values().next() else { return Ok(()) };
         let (file, how) = match self.nodes_proc.shows_all() {
             false => (any[0], "may have"),
-            true => match self.find_outsider(|it| files.contains_key(it))? {
-                Some(identity) => (files[&*identity][0], "has"),
-                None => return Ok(()),
-            },
+            true => {
+                match self.among_strangers(|| self.find_outsider(|it| files.contains_key(it)))? {
+                    Some(identity) => (files[&*identity][0], "has"),
+                    None => return Ok(()),
+                }
+            }
         };
         Err(io::Error::other(format!(
             "it uses {}, which has been removed, and which a process outside its stage {how} open too; \

@@ -25,6 +25,7 @@ use super::fanotify::{
 use super::reads::Reads;
 use super::sight::{Access, Sight};
 use crate::Paths;
+use crate::supervisor::Warden;
 use crate::supervisor::plumbing::mount_detached;
 use crate::supervisor::user::User;
 
@@ -43,6 +44,9 @@ const READ_BYTES_MAX: u64 = 256 << 20;
 const RESOLVED_MAX: usize = 16_384;
 /// A stage that has changed more than this is not expected to undo it all.
 const CHANGES_MAX: usize = 4096;
+/// How the names of the marks begin that enclose `Warden::among_strangers` in the queue.
+const GOES_OUT: &str = "out";
+const COMES_BACK: &str = "back";
 /// Prints the first of its arguments that its user can get at, and then fails. A single file can be a mount too.
 const FIRST_IN_REACH: &str = r#"for it; do if [ -r "$it" ] || [ -w "$it" ] || [ -x "$it" ]; then printf %s "$it"; exit 1; fi; done"#;
 pub(crate) struct Writes {
@@ -67,6 +71,8 @@ pub(crate) struct Writes {
     resolved: BTreeSet<(Handle, OsString)>,
     /// Whatever is read meanwhile is read by the tools of a move.
     is_moving: bool,
+    /// Whatever the warden closes meanwhile is a stranger's.
+    is_among_strangers: bool,
     /// For the mounts that `group` cannot watch, and through which nothing can be written unheard.
     reads: Option<Reads>,
 }
@@ -140,6 +146,7 @@ impl Writes {
             read: BTreeSet::new(),
             resolved: BTreeSet::new(),
             is_moving: false,
+            is_among_strangers: false,
             reads: None,
         })
     }
@@ -162,12 +169,8 @@ impl Writes {
     /// tools of a move.
     pub fn fence(&mut self, is_moving: bool) -> io::Result<()> {
         self.take_reads()?;
-        let Ok(Group { fences, .. }) = &self.group else { return Ok(()) };
-        // The kernel would merge two of one name.
-        let name = fastrand::u128(..).to_string();
-        mkdirat(fences, &name, Mode::empty())?;
-        self.fences.push_back(is_moving);
-        Ok(unlinkat(fences, &name, AtFlags::REMOVEDIR)?)
+        let Ok(group) = &self.group else { return Ok(()) };
+        group.mark_moment("").map(|()| self.fences.push_back(is_moving))
     }
 
     pub fn awaits_fence(&self) -> bool {
@@ -295,16 +298,21 @@ impl Writes {
     }
 
     fn on_event(&mut self, Event { mask, pid, directory, name, file }: Event) {
+        let is_wardens = pid.cast_unsigned() == std::process::id();
         if self.group.as_ref().is_ok_and(|it| it.fences_id == directory.0) {
-            self.is_moving = self.fences.pop_front().unwrap_or(self.is_moving);
+            match name.to_string_lossy().split('-').next() {
+                Some(GOES_OUT) => self.is_among_strangers = true,
+                Some(COMES_BACK) => self.is_among_strangers = false,
+                _ => self.is_moving = self.fences.pop_front().unwrap_or(self.is_moving),
+            }
             return;
-        } else if self.changes.len() >= CHANGES_MAX {
+        } else if self.changes.len() >= CHANGES_MAX || is_wardens && self.is_among_strangers {
             return;
         }
         let is_change = mask & (MADE | REMOVED | CHANGED) != 0;
         let is_read = mask & READ != 0
             && !self.is_moving
-            && pid.cast_unsigned() != std::process::id()
+            && !is_wardens
             && self.read.len() < READ_FILES_MAX
             && self.is_unresolved(&directory, &name);
         if !is_change && !is_read {
@@ -362,6 +370,17 @@ impl Writes {
     }
 }
 
+impl Warden {
+    /// For a `look` at the descriptors of processes outside the stage. The kernel lends each file to the one who looks,
+    /// and reports its close in that one's name if the owner lets go of it just then.
+    pub(crate) fn among_strangers<T>(&self, look: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        let Some(Writes { group: Ok(group), .. }) = &self.writes else { return look() };
+        group.mark_moment(GOES_OUT)?;
+        let seen = look();
+        group.mark_moment(COMES_BACK).and(seen)
+    }
+}
+
 impl Group {
     fn new(events: OwnedFd) -> io::Result<Self> {
         let fences = mount_detached("tmpfs", &[("mode", "700")])?;
@@ -389,6 +408,15 @@ impl Group {
             }
         }
         Some(rustix::fs::statvfs(point).ok()?.f_fsid)
+    }
+
+    /// Puts an event in the queue whose name begins with `kind`.
+    fn mark_moment(&self, kind: &str) -> io::Result<()> {
+        // The kernel would merge two of one name.
+        let name = format!("{kind}-{}", fastrand::u128(..));
+        mkdirat(&self.fences, &name, Mode::empty())?;
+        unlinkat(&self.fences, &name, AtFlags::REMOVEDIR).ok();
+        Ok(())
     }
 
     fn mark(&self, path: &Path, flags: u32, events: u64) -> io::Result<()> {

@@ -34,13 +34,17 @@ struct Process(PathBuf);
 impl Warden {
     /// The program must be held.
     pub(crate) fn check_nothing_passed(&self) -> io::Result<()> {
-        let refuse = |why: &str| Err(io::Error::other(why));
-        let contacts = &self.sockets.contacts;
-        if contacts.is_empty() {
+        if self.sockets.contacts.is_empty() {
             return Ok(());
         }
+        let ours = self.passable()?;
+        self.among_strangers(|| self.check_no_outsider_has(&ours))
+    }
+
+    fn check_no_outsider_has(&self, ours: &Passable) -> io::Result<()> {
+        let refuse = |why: &str| Err(io::Error::other(why));
+        let (contacts, sockets) = (&self.sockets.contacts, unix_sockets()?);
         let mut unseen = contacts.servers.clone();
-        let (ours, sockets) = (self.passable()?, unix_sockets()?);
         for process in self.outsiders()? {
             let mut files = process.files();
             let named = Vec::from_iter(files.iter().filter_map(|it| sockets.get(&it.1)?.as_ref()));
