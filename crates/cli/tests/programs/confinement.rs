@@ -127,7 +127,6 @@ fn an_administrator_can_kill_a_stage_whose_user_stalls_its_move() {
             "[ $1 = {action} ] && : >began && kill -STOP $$; exec criu \"$@\""
         ));
         let job = Job::start(as_nobody(&rig, "run").arg("cat"));
-        rig.await_placed("cat");
         let (command, home) = (rig.move_command("cat"), rig.stage("driftline")["node"].clone());
         let mut mover = rig.0.start(&command);
         eventually("CRIU to begin", || rig.path().join("began").exists());

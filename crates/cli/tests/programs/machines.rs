@@ -217,7 +217,6 @@ fn a_line_that_names_its_callers_file_by_an_unshared_tmpdir_must_choose() {
 fn a_stage_that_works_on_its_callers_disk_does_not_move_away() {
     let machines = Machines::new();
     let job = machines.start("cd /srv/local; run cat");
-    machines.await_placed("cat");
     let command = format!("{} --to b", machines.move_command("cat"));
     machines.fails(&command, 1, &["/srv/local, which only its caller's machine has"]);
     job.finish().expect(0, &[]);

@@ -125,11 +125,6 @@ impl Rig {
         found.unwrap()
     }
 
-    /// Before it has a pid, `ps` may list a stage on its caller's node, and its placement would refuse a move.
-    fn await_placed(&self, start: &str) {
-        eventually("it is placed", || self.stage(start)["pid"].is_u64());
-    }
-
     fn move_command(&self, start: &str) -> String {
         format!("move {}", self.stage(start)["id"].as_str().unwrap())
     }

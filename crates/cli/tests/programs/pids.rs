@@ -33,7 +33,6 @@ fn so_it_does_after_both_have_moved() {
         let mut holder = rig.start("", "echo $$; cat");
         let pid = holder.read_line();
         let asker = rig.start("", &format!("read; kill -0 {pid}"));
-        rig.await_placed("read");
         rig.ok(&rig.move_command("echo"));
         rig.ok(&rig.move_command("read"));
         asker.finish().expect(0, &[]);

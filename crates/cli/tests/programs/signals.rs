@@ -212,7 +212,6 @@ int main(void) {
     let rig = around_criu("[ $1 = dump ] || exec ./stuck; exec criu \"$@\"");
     compile(&rig, "stuck", STUCK);
     let mut job = rig.start("", "cat");
-    rig.await_placed("cat");
     rig.fails(&rig.move_command("cat"), 1, &["SIGCONT while CRIU restored it"]);
     job.feed(b"alive");
     assert_eq!(job.finish().expect(0, &[]), "alive");
@@ -385,7 +384,6 @@ int main(void) {
     let rig = Rig::new();
     compile(&rig, "sleepers", SLEEPERS);
     let mut job = rig.start("", "{ while read; do ./sleepers; done; }");
-    rig.await_placed("{ while");
     let command = rig.move_command("{ while");
     for _ in 0..5 {
         job.feed(b"\n");
@@ -536,7 +534,6 @@ int main(void) {
     let rig = Rig::new();
     compile(&rig, "sleeper", SLEEPER);
     let mut job = rig.start("", "exec ./sleeper");
-    rig.await_placed("exec");
     let command = rig.move_command("exec");
     std::thread::scope(|scope| {
         let reader = scope.spawn(|| job.read_line());
@@ -602,7 +599,6 @@ int main(void) {
     let rig = Rig::new();
     compile(&rig, "waiter", &format!("{}{MAIN}", WAITS.split("int main").next().unwrap()));
     let mut job = rig.start("", "exec ./waiter");
-    rig.await_placed("exec");
     let command = rig.move_command("exec");
     std::thread::scope(|scope| {
         let reader = scope.spawn(|| job.read_line());

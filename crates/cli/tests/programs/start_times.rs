@@ -134,7 +134,6 @@ assert os.wait()[1] == 0";
 fn a_stage_fails_if_the_server_of_those_files_dies() {
     let rig = Rig::new();
     let mut job = rig.start("", "read; readlink /proc/self/ns/pid; sleep 600");
-    rig.await_placed("read;");
     rig.ok(&rig.move_command("read;"));
     job.feed(b"\n");
     let namespace = job.read_line();

@@ -301,6 +301,7 @@ pub struct ProcessInfo {
     pub id: ProcessId,
     pub command: String,
     pub moves: u32,
+    /// It is stopped for a move, or is on its way to the node where it is to start.
     pub frozen: bool,
     /// What is sure to keep it on its node.
     pub anchor: Option<Anchor>,

@@ -194,7 +194,7 @@ impl Host {
             id,
             command: process.passport.command.clone(),
             moves: process.passport.moves,
-            frozen: process.frozen.is_some(),
+            frozen: !process.can_run(),
             anchor: process.anchor(),
             owner: Some(process.passport.owner.uid),
             shared_with: process.passport.shared_with.to_vec(),

@@ -82,6 +82,18 @@ fn no_peer_places_a_kind_that_is_pinned() {
 }
 
 #[test]
+fn a_child_is_listed_as_moving_until_its_placement_has_ended() {
+    let mut cluster = Cluster::start(2);
+    let (parent, slow) = (cluster.puppet(0), Some(cluster.nodes[1].identity.id));
+    cluster.launch(Role::Glutton, 1);
+    for _ in 0..3 {
+        let child = spawn(&mut cluster, parent, &Command::Launch(Role::Puppet.launch(), slow));
+        let listed = cluster.processes(0).into_iter().find(|it| it.id == child);
+        assert!(listed.is_none_or(|it| it.frozen), "it passes for running where it never will");
+    }
+}
+
+#[test]
 fn an_administrator_of_another_node_has_a_users_quota_of_streams() {
     let mut cluster = with_a_wary_node(Quota { streams: 4, ..Quota::DEFAULT });
     let [modest, greedy] = [1, 2].map(|pipes| {
