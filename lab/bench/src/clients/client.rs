@@ -2,14 +2,13 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use driftline_history::{
     Descriptor, Endpoint, Failure, Nanos, Node, Opened, Parser, ProcessId, Record, Records, Reply,
     Request, StreamId, What,
 };
 use mio::net::TcpStream;
-use rustix::net::sockopt;
+use rustc_hash::FxHashSet;
 
 use super::Visit;
 use crate::clock::{Poller, now};
@@ -24,8 +23,8 @@ pub struct Tools {
     pub poller: Poller,
     pub records: Records,
     pub history: Recording,
-    /// The doors are on other machines.
-    pub far: bool,
+    /// The nodes whose machines have lost their power. They reset no connection.
+    pub silent: FxHashSet<u32>,
 }
 
 /// What a client is to do. It takes sizes and doors from the back.
@@ -43,6 +42,7 @@ pub struct Client {
     errand: Errand,
     phase: Phase,
     socket: Option<TcpStream>,
+    door: Option<u32>,
     parser: Parser,
     /// It has one call in progress at a time, and this is its number.
     call: u64,
@@ -81,6 +81,7 @@ impl Client {
             errand,
             phase,
             socket: None,
+            door: None,
             parser,
             call: 0,
             first_reply: None,
@@ -119,7 +120,12 @@ impl Client {
             match stepped {
                 Ok(Some(phase)) => self.phase = phase,
                 Ok(None) => {}
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Next::OnEdge,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    if !self.door.is_some_and(|node| tools.silent.contains(&node)) {
+                        return Next::OnEdge;
+                    }
+                    self.phase = self.fail(tools);
+                }
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(_) => self.phase = self.fail(tools),
             }
@@ -129,8 +135,8 @@ impl Client {
     fn dial(&mut self, tools: &mut Tools) -> Option<Phase> {
         let Some((node, address)) = self.errand.doors.pop() else { return Some(Phase::Leaving) };
         self.record_call(tools, Request::Dial { name: self.errand.name.clone(), door: Node(node) });
-        let socket = TcpStream::connect(address)
-            .and_then(|it| if tools.far { keep_alive(it) } else { Ok(it) });
+        self.door = Some(node);
+        let socket = TcpStream::connect(address);
         self.socket = socket.ok().filter(|socket| tools.poller.watch(socket, self.token).is_ok());
         Some(Phase::Connecting)
     }
@@ -224,13 +230,4 @@ impl Client {
     fn id(&self) -> ProcessId {
         ProcessId::of(MAKER, self.token as u64)
     }
-}
-
-/// A machine that loses its power resets no connection, so only a client's own kernel can tell it.
-fn keep_alive(socket: TcpStream) -> io::Result<TcpStream> {
-    sockopt::set_socket_keepalive(&socket, true)?;
-    sockopt::set_tcp_keepidle(&socket, Duration::from_secs(1))?;
-    sockopt::set_tcp_keepintvl(&socket, Duration::from_secs(1))?;
-    sockopt::set_tcp_user_timeout(&socket, 3_000)?;
-    Ok(socket)
 }

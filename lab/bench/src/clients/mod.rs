@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 
 use driftline_history::{Nanos, Records};
 use mio::{Token, Waker};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::process::{Resource, getrlimit};
 
 use self::client::{Client, Errand, Next, Tools};
@@ -40,6 +40,8 @@ pub enum Order {
         node: u32,
         address: SocketAddr,
     },
+    /// The node's machine has lost its power, so its clients will hear nothing more.
+    Silent(u32),
     Begin(Timeline, Option<Surge>),
     Probe {
         slot: Slot,
@@ -95,14 +97,13 @@ impl Clients {
         records: Records,
         mut random: Random,
         history: Recording,
-        far: bool,
     ) -> io::Result<Self> {
         let (orders, received) = mpsc::channel();
         let poller = Poller::new()?;
         let waker = Waker::new(poller.registry(), Token(WAKER))?;
         let crowd = Crowd {
             orders: received,
-            tools: Tools { poller, records, history, far },
+            tools: Tools { poller, records, history, silent: FxHashSet::default() },
             listeners: listeners(workload, &mut random),
             random,
             clients: FxHashMap::default(),
@@ -204,6 +205,12 @@ impl Crowd {
                 if let Some(listener) = self.listeners.get_mut(&slot) {
                     listener.doors.insert(place, (node, address));
                 }
+                self.tools.silent.remove(&node);
+            }
+            Order::Silent(node) => {
+                self.tools.silent.insert(node);
+                let tokens: Vec<_> = self.clients.keys().copied().collect();
+                tokens.into_iter().for_each(|token| self.advance(token));
             }
             Order::Begin(timeline, surge) => {
                 for (&slot, listener) in &mut self.listeners {

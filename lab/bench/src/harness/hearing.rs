@@ -8,6 +8,7 @@ use super::post::Returned;
 use super::world::{Life, MemberId};
 use super::{Harness, Loss};
 use crate::BenchError;
+use crate::clients::Order;
 use crate::clock::now;
 use crate::process::{Mail, News, decode};
 use crate::workload::Slot;
@@ -218,6 +219,9 @@ impl Harness<'_> {
         }
         self.write_off(lost);
         self.marks.node_died(node);
+        if self.site.cluster().is_none() {
+            self.rig.clients.order(Order::Silent(node));
+        }
         self.doors.node_died(node);
         self.doors.repair(&mut self.rig, self.site);
         Ok(())

@@ -137,9 +137,7 @@ impl<'w> Harness<'w> {
         let population = Population::new(workload, casting, random.fork());
         let mover = Mover::new(workload, &mut random);
         let doors = Doors::new(&world, random.fork());
-        let far = site.cluster().is_none();
-        let clients =
-            Clients::start(workload, records, random.fork(), archive.record_outside()?, far)?;
+        let clients = Clients::start(workload, records, random.fork(), archive.record_outside()?)?;
         let fault_history = archive.record_outside()?;
         let rig = Rig {
             world,

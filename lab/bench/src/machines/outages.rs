@@ -3,6 +3,8 @@
 //! The operator says which faults will be made, and the probes say when. So a fault is timed on the
 //! history's own clock, and a silence that nobody announced excuses nothing.
 
+use std::collections::BTreeMap;
+
 use driftline_cluster::Span;
 use driftline_history::{Fault, Node, Nodes, What, read_files};
 
@@ -188,7 +190,13 @@ fn take_partitions(
     let mut partitions = Vec::new();
     for at in starts {
         let covers = |it: &(usize, Silence)| concerns(it) && it.1.from <= at && at < it.1.to;
-        let spans: Vec<_> = silences.iter().filter(|it| covers(it)).map(|it| it.1).collect();
+        // Probes that come late make short silences, which overlap the one that the cut makes.
+        let mut longest = BTreeMap::new();
+        for &(hearer, silence) in silences.iter().filter(|it| covers(it)) {
+            let kept = longest.entry((hearer, silence.peer)).or_insert(silence);
+            *kept = std::cmp::max_by_key(*kept, silence, |it: &Silence| it.to);
+        }
+        let spans: Vec<_> = longest.into_values().collect();
         let Some(first) = spans.iter().map(|it| it.from).min() else { continue };
         let ends = || spans.iter().map(|it| it.to);
         let (soonest, latest) = (ends().min().unwrap_or(at), ends().max().unwrap_or(at));
@@ -245,6 +253,19 @@ mod tests {
         let healed = Between(20 * SECOND - ALLOWANCE, 23 * SECOND);
         assert_eq!(take_partitions(0, &mut all, |_| 3), [[struck, healed]]);
         assert_eq!(all.len(), 1);
+    }
+
+    #[test]
+    fn a_partition_is_seen_by_a_machine_whose_probes_come_late() {
+        let silence = |hearer, peer, from, to| {
+            (hearer, Silence { peer, from: from * PERIOD, to: to * PERIOD })
+        };
+        // Machine 1 gets each probe 40 periods late, until the cut at 100.
+        let mut all: Vec<_> = (50..100).map(|sent| silence(1, 0, sent, sent + 41)).collect();
+        all.extend([silence(1, 0, 100, 740), silence(0, 1, 100, 700)]);
+        let struck = Between(100 * PERIOD, 100 * PERIOD + ALLOWANCE);
+        let healed = Between(700 * PERIOD - ALLOWANCE, 740 * PERIOD);
+        assert_eq!(take_partitions(0, &mut all, |_| 2), [[struck, healed]]);
     }
 
     #[test]
