@@ -28,6 +28,8 @@ const ANSWERS: u32 = 150;
 const STEP_MAX: i64 = 2_000;
 /// Silences need every probe, but round trips between machines need only one round in so many.
 const ROUNDS_PER_ANSWER: usize = 8;
+/// No two clocks part by more than one part in so many.
+const DRIFT_MAX: Nanos = 1_000;
 const REFIT: Nanos = SECOND / 4;
 
 /// What the prober shares with its agent.
@@ -51,8 +53,26 @@ pub struct Prober<'a> {
     answers: u32,
     /// Since the last bound: the least transit to the harness, and from it.
     least: [i64; 2],
+    bound: Bound,
     /// When each machine sent the last probe that we got.
     heard: Vec<Option<Nanos>>,
+}
+
+/// Probes that stand in a queue bound the clock's error only loosely, but it cannot have grown faster than it slews.
+#[derive(Default)]
+struct Bound {
+    /// When the last was given, and the most that the error was then.
+    last: Option<(Nanos, Nanos)>,
+    slewed: Nanos,
+}
+
+impl Bound {
+    fn next(&mut self, now: Nanos, measured: Nanos) -> Nanos {
+        let (since, before) = self.last.unwrap_or((now, measured));
+        let moved = std::mem::take(&mut self.slewed) + (now - since) / DRIFT_MAX;
+        self.last = Some((now, before.min(measured) + moved));
+        measured.min(before + moved)
+    }
 }
 
 impl Board {
@@ -102,6 +122,7 @@ impl<'a> Prober<'a> {
             fitted: 0,
             answers: 0,
             least: [i64::MAX; 2],
+            bound: Bound::default(),
         }
     }
 
@@ -137,6 +158,7 @@ impl<'a> Prober<'a> {
         let Some(estimate) = self.estimate else { return };
         let (was, wanted) = (self.board.correction.get(), estimate.offset_at(time));
         let step = wanted.saturating_sub(was).clamp(-STEP_MAX, STEP_MAX);
+        self.bound.slewed += step.unsigned_abs();
         self.board.correction.set(if settled { was + step } else { wanted });
         self.board.settled.store(self.answers >= ANSWERS, Ordering::Relaxed);
         self.board.note(|notes| (notes.offset, notes.drift) = (wanted, estimate.drift));
@@ -184,7 +206,7 @@ impl<'a> Prober<'a> {
             self.least = [0, 1].map(|way| self.least[way].min(transits[way]));
             if self.answers.is_multiple_of(ANSWERS) {
                 let [there, back] = std::mem::replace(&mut self.least, [i64::MAX; 2]);
-                notes.errors.push(there.max(back).unsigned_abs());
+                notes.errors.push(self.bound.next(raw, there.max(back).unsigned_abs()));
             }
         });
     }
@@ -229,5 +251,20 @@ pub fn any_like(peer: SocketAddr) -> SocketAddr {
         (Ipv4Addr::UNSPECIFIED, 0).into()
     } else {
         (Ipv6Addr::UNSPECIFIED, 0).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_loosens_the_bound_on_a_clock_only_by_what_that_may_have_moved() {
+        let mut bound = Bound::default();
+        assert_eq!(bound.next(0, MILLISECOND), MILLISECOND);
+        bound.slewed = 2 * MILLISECOND;
+        assert_eq!(bound.next(3 * SECOND, 600 * MILLISECOND), 6 * MILLISECOND);
+        assert_eq!(bound.next(6 * SECOND, 600 * MILLISECOND), 9 * MILLISECOND);
+        assert_eq!(bound.next(9 * SECOND, MILLISECOND), MILLISECOND);
     }
 }
