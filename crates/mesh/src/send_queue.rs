@@ -8,15 +8,23 @@ use std::collections::VecDeque;
 
 use crate::datagram::{Body, Datagram, Knock};
 use crate::driver::NodeId;
-use crate::limits::{LAGGING, QUEUED_DATAGRAMS_MAX};
+use crate::limits::{LAGGING, QUEUED_DATAGRAMS_MAX, TROUBLE};
 use crate::mesh::Mesh;
 use crate::time::Time;
 
 /// The heartbeat thread's own, so that it sends without the mesh's lock.
 #[derive(Default)]
 pub struct SendQueue {
-    /// By `Priority`, each with the time at which it was queued.
-    queues: [VecDeque<(Time, NodeId, Datagram)>; 5],
+    /// By `Priority`.
+    queues: [VecDeque<Unsent>; 5],
+    sent: u32,
+}
+
+struct Unsent {
+    to: NodeId,
+    datagram: Datagram,
+    queued: Time,
+    sent_before: u32,
 }
 
 enum Priority {
@@ -33,8 +41,11 @@ impl SendQueue {
     /// A queue that is behind counts as one in the network. The mesh then ignores the
     /// failure of its knocks, so those that still wait are dropped.
     pub fn fill(&mut self, now: Time, mesh: &mut Mesh) {
-        if self.queues.iter().filter_map(VecDeque::front).any(|it| now.since(it.0) >= LAGGING) {
-            mesh.on_sending_late(now);
+        let oldest = self.queues.iter().filter_map(VecDeque::front).min_by_key(|it| it.queued);
+        if let Some(oldest) = oldest.filter(|it| now.since(it.queued) >= LAGGING) {
+            // A thread is slow if it would lag with no more than its budget's one burst.
+            let time_for = LAGGING * self.sent.wrapping_sub(oldest.sent_before) / TROUBLE.burst;
+            mesh.on_sending_late(now, now.since(oldest.queued) > time_for);
             self.queues[Priority::Knock as usize].clear();
         }
         while let Some((to, datagram)) = mesh.poll_datagram() {
@@ -42,12 +53,14 @@ impl SendQueue {
             if queue.len() == QUEUED_DATAGRAMS_MAX {
                 queue.pop_front();
             }
-            queue.push_back((now, to, datagram));
+            queue.push_back(Unsent { to, datagram, queued: now, sent_before: self.sent });
         }
     }
 
     pub fn pop(&mut self) -> Option<(NodeId, Datagram)> {
-        self.queues.iter_mut().find_map(VecDeque::pop_front).map(|(_, to, datagram)| (to, datagram))
+        let Unsent { to, datagram, .. } = self.queues.iter_mut().find_map(VecDeque::pop_front)?;
+        self.sent = self.sent.wrapping_add(1);
+        Some((to, datagram))
     }
 
     /// Whether the next is a heartbeat, or something that a witness sends.

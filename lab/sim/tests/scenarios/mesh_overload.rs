@@ -328,7 +328,38 @@ fn a_swamped_node_that_is_cut_off_with_a_few_others_loses_the_rest_in_time() {
     assert!(m.machines().all(|it| has_lost(&m, centre, it) != few.contains(&it)));
 }
 
-/// One peer keeps being missed and turning up again, as some always are behind a full queue.
+/// The nodes of a machine all ask their peers at once, so each one's probes wait in its own queue.
+#[test]
+fn so_does_one_whose_last_probes_take_it_a_while_to_send() {
+    for cost in [MS / 2, 3 * MS] {
+        for phase in 1..3 {
+            let (mut m, centre) = star(600);
+            let few = Vec::from_iter((0..600).filter(|&it| it % 32 == phase || it == centre));
+            m.slow_sending(centre, cost);
+            run(&mut m, phase as Micros * 130 * MS);
+            m.strike(Fault::Partition(few.clone()));
+            for span in [5 * SECOND, 10 * SECOND] {
+                run(&mut m, span);
+                let is_wrong = |it: &Machine| has_lost(&m, centre, *it) == few.contains(it);
+                assert_eq!(m.machines().filter(is_wrong).count(), 0, "{cost} us, phase {phase}");
+            }
+        }
+    }
+}
+
+/// Witnesses that cannot keep up are believed again in the end, and the peers that they miss have gone unasked.
+#[test]
+fn a_node_asks_its_peers_before_it_believes_slow_witnesses_again() {
+    let mut m = cluster(200);
+    for (machine, step) in m.machines().flat_map(|it| (1..30).map(move |step| (it, step))) {
+        m.watch(machine, (machine + step) % 200).unwrap();
+    }
+    run(&mut m, 3 * SECOND);
+    m.machines().for_each(|it| m.slow_sending(it, 30 * MS));
+    run(&mut m, 30 * SECOND);
+    assert_no_loss(&m);
+}
+
 /// None of the few can be a witness, so only probes keep them in touch. Their cores keep turning to the lost.
 #[test]
 fn a_few_that_are_cut_off_together_keep_each_other_however_often_they_try_the_lost() {
@@ -355,6 +386,7 @@ fn a_few_that_are_cut_off_together_keep_each_other_however_often_they_try_the_lo
     assert!(m.machines().all(|it| has_lost(&m, centre, it) != few.contains(&it)));
 }
 
+/// One peer keeps being missed and turning up again, as some always are behind a full queue.
 #[test]
 fn a_slow_network_does_not_keep_the_dead_for_the_sake_of_a_peer_that_comes_and_goes() {
     let (mut m, centre) = star(60);
