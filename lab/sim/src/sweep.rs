@@ -22,8 +22,8 @@ pub struct Summary {
     pub steps: u64,
     pub marks: Marks,
     pub tally: Tally,
-    /// The first seed that showed each known failure.
-    pub first_known: BTreeMap<&'static str, u64>,
+    /// The seeds that showed each known failure.
+    pub known_in: BTreeMap<&'static str, Vec<u64>>,
     /// In order of seed. One that showed only known failures has not failed.
     pub failures: Vec<(u64, Failure)>,
     /// The pinned seeds that have failed as they are expected to.
@@ -51,9 +51,9 @@ impl Summary {
         let failures =
             Vec::from_iter(outcome.failure.filter(|_| !is_expected).map(|it| (seed, it)));
         let expected = Vec::from_iter(is_expected.then_some(seed));
-        let first_known = outcome.tally.known.keys().map(|&name| (name, seed)).collect();
+        let known_in = outcome.tally.known.keys().map(|&name| (name, vec![seed])).collect();
         let Outcome { steps, marks, tally, .. } = outcome;
-        Self { seeds, steps, marks, tally, first_known, failures, expected }
+        Self { seeds, steps, marks, tally, known_in, failures, expected }
     }
 
     pub fn plus(mut self, later: Self) -> Self {
@@ -61,8 +61,8 @@ impl Summary {
         self.steps += later.steps;
         self.marks.add(&later.marks);
         self.tally.add(later.tally);
-        for (name, seed) in later.first_known {
-            self.first_known.entry(name).or_insert(seed);
+        for (name, seeds) in later.known_in {
+            self.known_in.entry(name).or_default().extend(seeds);
         }
         self.failures.extend(later.failures);
         self.expected.extend(later.expected);
@@ -78,13 +78,18 @@ impl fmt::Display for Summary {
             })?;
             writeln!(f)?;
         }
-        for (seed, failure) in self.failures.iter().take(f.precision().unwrap_or(FAILURES_SHOWN)) {
+        let shown = f.precision().unwrap_or(FAILURES_SHOWN);
+        for (seed, failure) in self.failures.iter().take(shown) {
             writeln!(f, "seed {seed}: {failure}\n    replay: {}", replay_command(*seed))?;
         }
         writeln!(f, "excused by limit: {:?}", self.tally.excused)?;
         for (name, count) in &self.tally.known {
-            let seed = self.first_known[name];
-            writeln!(f, "the known failure `{name}`: {count} violations, first in seed {seed}")?;
+            let seeds = &self.known_in[name];
+            let (all, first) = (seeds.len(), &seeds[..shown.min(seeds.len())]);
+            writeln!(
+                f,
+                "the known failure `{name}`: {count} violations in {all} seeds, first {first:?}"
+            )?;
         }
         if !self.expected.is_empty() {
             writeln!(f, "pinned seeds that failed as expected: {:?}", self.expected)?;
