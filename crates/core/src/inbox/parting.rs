@@ -43,7 +43,7 @@ impl Inboxes {
                 }
                 holder.tell_custody(cx, Custody::Ends);
                 holder.replication.dismiss(cx, id, |_| true);
-                self.mirrors.drop_outbid_before(cx, id, holder.address);
+                self.mirrors.drop_standbys_before(cx, id, holder.address);
             }
             Fate::Deposed(winner) => _ = self.depose(cx, &mut holder, winner, false),
             Fate::GivesWay(successor) => {

@@ -237,3 +237,43 @@ fn tombstones_that_lead_to_each_other_are_dropped() {
         s.finish();
     }
 }
+
+/// From seed 3014000412. The standby misses its dismissal, and hears its verdict only after the stream has
+/// come round to its node and ended there.
+#[test]
+fn a_forgotten_standby_closes_no_ring_of_tombstones() {
+    for is_shared in [true, false] {
+        let mut s = Scenario::new(5);
+        let (writer, reader) = s.pipe(1, 0);
+        let sharer = s.share(reader, 0);
+        let [standby] = s.mirrors()[..] else { panic!("not one standby") };
+        let third = s.other_than(&[0, 1, standby]);
+        assert_eq!(s.move_to(sharer.process, third), MoveOutcome::Completed);
+        s.run(2 * SECOND);
+        s.write(writer, 8).unwrap();
+        ["dismiss", "vacant"].into_iter().for_each(|kind| s.lose(frames(kind).to(standby)));
+        s.lose(frames("floors"));
+        let outage = s.strike(Fault::ArbiterCut(standby));
+        let cut = s.strike(isolation(standby, 5));
+        s.stop_on(Mark::HolderWon);
+        s.heal(cut);
+        s.run(2 * SECOND);
+        // The writer keeps its first address, so every tombstone is needed for a while.
+        s.hold(frames("attach").from(1));
+        let second = is_shared.then(|| s.share(sharer, third));
+        s.close(reader).unwrap();
+        s.run(SECOND);
+        for end in second.into_iter().chain([sharer]) {
+            s.start_move(end.process, standby);
+            s.next("the arrival", |notice| *notice == Notice::Running(end.process));
+            s.run(PROMPT);
+        }
+        s.release(frames("attach").from(1));
+        s.close(writer).unwrap();
+        assert_eq!(s.drain(sharer), "8 bytes, end");
+        second.into_iter().chain([sharer]).for_each(|end| s.close(end).unwrap());
+        s.heal(outage);
+        s.run(LONG);
+        s.finish();
+    }
+}

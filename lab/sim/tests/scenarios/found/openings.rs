@@ -395,3 +395,26 @@ fn the_countdown_of_an_opening_runs_while_its_move_is_in_doubt() {
         s.finish();
     }
 }
+
+/// From seeds 12013494 and 13031511. The word of the ending waits for no standby, and the answer does.
+#[test]
+fn an_opening_makes_a_new_fifo_if_the_last_reader_dies_as_it_confirms_its_seat() {
+    let mut s = Scenario::new(5);
+    let [reader, first] = [Direction::Read, Direction::Write].map(|end| s.open(0, fifo(end)));
+    s.run(SECOND);
+    // A straggler has the standby outlast the ending.
+    let away = s.other_than(&[0, 1, s.mirrors()[0]]);
+    s.share(reader, away);
+    s.write(first, 8).unwrap();
+    s.strike(isolation(away, 5));
+    s.run(LONG);
+    let writer = s.spawn(1);
+    let opening = s.start(writer, fifo(Direction::Write));
+    s.stop_after(frames("attached").to(1));
+    s.stop_before(frames("attach").from(1));
+    s.strike(Fault::Kill(reader.process));
+    s.run(PROMPT);
+    s.release_all();
+    s.opened(writer, opening);
+    s.finish();
+}
