@@ -15,3 +15,12 @@ The borrower cannot know whether its bytes went back, so it drops them. The hold
 That needs a new answer in the local API, and a change in each library. Programs would see no difference: they get those bytes just as late.
 
 **Test.** `loans::and_in_the_order_of_the_stream` is expected to fail. The seed is pinned no longer, since that list is only for late or needless errors.
+
+## Why no design that lends can cure it
+
+At the cut the holder cannot know how much of the loan its borrower has used. Another sharer that asks must be served in bounded time (promise 10). It cannot be given the lent bytes, which might then be read twice (promise 8). So it gets later ones.
+The unused bytes are saved, and must still be read (promise 1), which can now happen only after those later ones. So one of the three promises has to give, or the order between different sharers.
+
+The cure above only counts the bytes as read when they were lent. The borrower's program would get them at the same moment as now, so it was not built. Not to lend at all would end `fileno()` and shared stdin, whose readers the node cannot see reading.
+
+The bound that holds is that each byte is read once and no descriptor reads backwards: `loans::a_borrower_that_is_cut_off_as_it_gives_back_reads_those_bytes_afterwards`. It showed in one of 6,000 fresh seeds with borrowers, 5014002718.

@@ -1,6 +1,6 @@
 # A late peer passed for a silent one
 
-Status: open. The fix below was made in 30a01c21 and 8e48ba12, and then taken out; the last section says why.
+Status: partly fixed. The first fix was made in 30a01c21 and 8e48ba12, and then taken out. [The second](#the-second-fix-patience-from-the-measured-round-trip) is in.
 
 **Found by** a study of overload in the simulator.
 
@@ -52,3 +52,27 @@ A first try, with runs cut to 38 s and eight at a time, pointed at the shared bu
 
 Which of the fix's four parts does the harm was not traced. A likely cause is that suspicion is what sheds load: a suspected node gets no moves and no new copies, so without it the queues go on growing.
 A shared pipe that stands still behind a round trip of 3 s is the lesser harm. Its scenario is expected to fail again, and so is that of the move.
+
+## The second fix: patience from the measured round trip
+
+If suspicion sheds load, it must stay. So this fix leaves the mesh and `is_suspected` alone: an unreachable node gets no new copy, and one that has yet to answer gets no move, as before.
+
+The core times its own pings, but for those that met a suspicion, a broken link or a lagging loop. It keeps the latest of each peer that gets heartbeats, and the latest of all. Nothing changes while both are under 1 s. From there on:
+
+- A node that answers the mesh is only *late* until a ping is two round trips old. It is not dropped as a standby or bid against, and a move to or from it goes on, though it is reported as unreachable.
+- An offer gets a round trip before the next node is asked. A holder whose standby had died made 16 offers in 1.2 s, and now makes two.
+- A copy whose rival answers the mesh bids only with an echo of full size. No fixed handicap lets the healthy one go first there.
+
+| 20 simulated nodes, readers at the holder | round trip | before | after |
+| --- | --: | --: | --: |
+| A write takes, s | 3 s | never | 6.0 |
+| The standby dies, and the next write takes, s | 3 s | never | 15.5 |
+| The same | 4 s | not measured | 21.6 |
+
+**Tried first.** The mesh called a peer `Congested` whenever its answers were late, and no longer once they overtook its frames, and the core waited for any congested node. That needed no timing, but a standby was still replaced for no reason, and no move was made.
+It also gave the mesh's scenarios other runs. In one, at a loss of half of all packets, a living node was then given up; that was not traced.
+
+**Tests.** `a_shared_pipe_keeps_its_standby_behind_a_round_trip_of_seconds`, `a_shared_pipe_outlives_its_standby_behind_a_round_trip_of_seconds` and `it_does_once_the_nodes_have_had_time_to_answer`. Seeds 40000000018, 48, 98 and 118 pass and are pinned no longer; 48 also needed [another fix](bug-a-cut-off-holder-took-its-stream-back.md).
+
+**Still open.** A move to a node with which there have been no dealings is refused until that has answered, so it takes about four tries. That is the shedding, and `a_process_moves_behind_a_queue_that_makes_its_node_unreachable_now_and_then` is still expected to fail.
+Of 200 fresh seeds with a queue and a lasting fault, 27 fail, where 42 did. Most have a wrong MTU, for which the mesh gives no node up behind a queue.

@@ -26,10 +26,10 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A loan is read out of order after a cut](bug-a-loan-is-read-out-of-order-after-a-cut.md)
 - [A lock in a private `$TMPDIR` excludes nobody](bug-a-lock-in-a-private-tmpdir-excludes-nobody.md)
 - [A long `$TMPDIR` leaves no room for a socket's name](bug-a-long-tmpdir-leaves-no-room-for-a-socket.md)
-- [A late peer passed for a silent one](bug-late-passed-for-silent.md)
 
 ## Partly fixed
 
+- [A late peer passed for a silent one](bug-late-passed-for-silent.md)
 - [Eight seeds that fewer packets turned up](bug-eight-seeds-that-fewer-packets-turned-up.md)
 - [A call waited for a verdict in silence](bug-a-call-waited-for-a-verdict-in-silence.md)
 - [One client's close killed a whole Unix server](bug-a-clients-close-killed-a-unix-server.md)
@@ -130,6 +130,9 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Fixed
 
+- [A partition left a node no buddy](bug-a-partition-left-a-node-no-buddy.md)
+- [A holder that was cut off took its stream back](bug-a-cut-off-holder-took-its-stream-back.md)
+- [Three causes from a wide sweep](bug-three-seeds-of-a-wide-sweep.md)
 - [A shutdown of a carried Unix connection was a reset](bug-a-shutdown-of-a-carried-unix-connection-was-a-reset.md)
 - [A backup from protocol 50 opened unasked](bug-a-backup-from-protocol-50-opened-unasked.md)
 - [A borrower that waited to be readable was never woken for the end](bug-a-borrower-never-saw-the-end-as-readable.md)

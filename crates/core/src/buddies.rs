@@ -9,7 +9,7 @@ use std::mem::take;
 use crate::id::{Id, NodeId};
 use crate::roster::{Duty, Roster, affinity, first};
 use crate::time::Time;
-use crate::timing::{BACK_OFF, CACHE_LIFE};
+use crate::timing::{BACK_OFF, CACHE_LIFE, TICK};
 
 const BUDDIES: usize = 16;
 const FORMER: usize = 3;
@@ -27,6 +27,8 @@ pub(crate) struct Buddies {
     out_of_reach: BTreeSet<NodeId>,
     /// When this node last had a backlog. It keeps trying those nodes, and so knows of them, only until that is long ago.
     had_backlog: Option<Time>,
+    /// When a search of the whole roster last took a turn, and the place that it has reached.
+    search: Option<(Time, usize)>,
 }
 
 impl Buddies {
@@ -52,6 +54,17 @@ impl Buddies {
 
     pub fn former(&self) -> &[NodeId] {
         &self.former
+    }
+
+    /// The next few nodes of the roster, about once a tick.
+    pub fn next_turn(&mut self, now: Time, roster: &Roster) -> Vec<NodeId> {
+        let (at, place) = self.search.unwrap_or((Time::LONG_AGO, 0));
+        if now.since(at) < TICK / 2 {
+            return Vec::new();
+        }
+        let place = if place < roster.nodes().len() { place } else { 0 };
+        self.search = Some((now, place + roster.asked_per_tick()));
+        roster.nodes().skip(place).take(roster.asked_per_tick()).collect()
     }
 
     /// Passes over a node that has let a mirror down, for a while.

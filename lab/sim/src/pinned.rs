@@ -20,12 +20,6 @@ pub const PINNED: &[(u64, &str)] = &[
     // and the reader of a third node do not turn to it, and each gets an error.
     (40_000_000_038, "p2500-31 got Lost for Write"),
     (40_000_000_038, "p2500-12 got Lost for Read"),
-    // Behind a round trip of seconds, late nodes pass for silent ones. A cure for that brought a collapse back: see
-    // `journal/bug-late-passed-for-silent.md`.
-    (40_000_000_018, "last refused with Refused(TargetSilent)"),
-    (40_000_000_048, "got WriterLost for Read"),
-    (40_000_000_098, "a write of 32 bytes by d000-36 on machine 1 has waited"),
-    (40_000_000_118, "has waited"),
 ];
 
 pub(crate) fn is_expected(seed: u64, failure: &Failure) -> bool {

@@ -313,6 +313,7 @@ impl Arrival {
     /// Frees what is reserved for a move that has yet to be prepared.
     pub fn on_source_unreachable(&mut self, cx: &mut Context, processes: &mut Processes) {
         if let Phase::Linking(_) | Phase::Reserved | Phase::Restoring(_) | Phase::Ready = self.phase
+            && cx.is_past_waiting_for(self.source)
         {
             self.refuse(cx, processes, MoveRefusal::TargetSilent);
         }
@@ -391,6 +392,10 @@ impl Arrival {
     }
 
     pub fn tick(&mut self, cx: &mut Context, processes: &mut Processes) {
+        // One that was only late when it was reported may have fallen silent since.
+        if cx.peers.long_round_trip(self.source).is_some() {
+            self.on_source_unreachable(cx, processes);
+        }
         match &mut self.phase {
             Phase::Linking(peers) => {
                 peers.retain(|&peer| !cx.peers.has_echoed(peer, self.ticket.0));

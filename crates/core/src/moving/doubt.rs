@@ -104,6 +104,7 @@ pub(super) fn is_silent(cx: &mut Context, node: NodeId, handicap: Duration, urge
     cx.tick_soon();
     let silence = cx.heartbeat(node, FAST_TICK);
     match urgent || silence.is_a_crash() {
+        false if cx.peers.is_late(cx.now, node) => false,
         // Its frames may still come in, while none of this node's get through.
         _ if cx.peers.is_unreachable(node) => true,
         true => silence.length >= URGENT_SILENCE + handicap,

@@ -112,3 +112,48 @@ fn but_not_in_a_brief_cut() {
     s.release_and_reset();
     assert!(s.result(write).is_ok());
 }
+
+/// A node has 32 buddies, so among 80 most companions are none.
+#[test]
+fn a_write_finds_the_one_node_that_is_cut_off_with_its_own() {
+    for (zones, companion, is_known) in [
+        (3, 20, true),
+        (3, 41, true),
+        (8, 62, true),
+        (3, 20, false),
+        (8, 62, false),
+        (1, 79, false),
+    ] {
+        let zones = (0..80).map(|machine| machine % zones).collect();
+        let mut s = Scenario::with(Setup { zones, ..Setup::plain(80) });
+        let (writer, reader) = s.pipe(1, 1);
+        if is_known {
+            s.pipe(1, companion);
+        }
+        s.run(2 * SECOND);
+        s.strike(Fault::Partition(vec![1, companion]));
+        let write = s.start_write(writer, 24);
+        // One with which it has had no dealings is found by a turn of the roster.
+        s.within(if is_known { PROMISED } else { 3 * PROMISED }, write).unwrap();
+        assert_eq!(s.read(reader, 64), Ok(24));
+    }
+}
+
+/// From seed 1014002907. The sweep that found it alone is not yet a second old, and a mirror has answered since.
+#[test]
+fn no_duplicate_is_refused_once_a_mirror_has_come() {
+    for pause in (0..10).map(|step| LONG + step * 100 * MS) {
+        let mut s = Scenario::new(4);
+        let (writer, _) = s.pipe(0, 0);
+        let (other, _) = s.pipe(0, 1);
+        s.write(other, 8).unwrap();
+        s.strike(Fault::PowerLoss(1));
+        s.strike(Fault::PowerLoss(2));
+        let stop = s.strike(Fault::Pause(3));
+        let write = s.start_write(writer, 8);
+        s.run(pause);
+        s.heal(stop);
+        s.within(PROMISED, write).unwrap();
+        s.call(writer.process, Request::Duplicate(writer.descriptor)).unwrap();
+    }
+}

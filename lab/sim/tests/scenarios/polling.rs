@@ -18,13 +18,20 @@ fn total(s: &mut Scenario, readers: &[End]) -> usize {
     data.filter(|it| matches!(it, Ok(Reply::Data { .. }))).map(bytes).sum()
 }
 
-/// Each reaches only the arbiter, so they are nominated in turn and neither finds an heir.
+/// Each reaches other nodes only until it is nominated, so they are in turn and neither finds an heir.
 #[test]
 fn two_nominees_that_have_outbid_each_other_outlast_a_forgotten_verdict() {
-    for rounds in 2..6 {
+    for rounds in 1..6 {
         let (mut s, pipe) = saved(4);
-        let cuts = [0, pipe.standby].map(|machine| s.strike(isolation(machine, 4)));
-        (0..rounds).for_each(|_| s.stop_on(Mark::StandbyWon));
+        let machines = [0, pipe.standby];
+        let mut cuts = machines.map(|machine| s.strike(isolation(machine, 4)));
+        s.stop_on(Mark::StandbyWon);
+        for turn in (0..2).cycle().take(rounds - 1) {
+            s.until("it is outbid", |s| s.node(machines[turn]).inboxes().is_empty());
+            s.heal(cuts[turn]);
+            s.stop_on(Mark::StandbyWon);
+            cuts[turn] = s.strike(isolation(machines[turn], 4));
+        }
         s.strike(Fault::ArbiterForgets);
         s.run(LONG);
         cuts.into_iter().for_each(|cut| s.heal(cut));

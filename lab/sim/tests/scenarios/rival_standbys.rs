@@ -32,3 +32,22 @@ fn a_standby_that_has_lost_touch_with_its_readers_does_not_repeat_its_bid() {
         Ok(())
     });
 }
+
+/// From seed 40000000048. The holder reaches only the arbiter, and the winner is slow to make its copy.
+#[test]
+fn a_holder_that_is_cut_off_does_not_take_its_stream_back_from_the_winner() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.hold(frames("seed").from(pipe.standby));
+    let cut = s.strike(isolation(0, 5));
+    let (write, read) = (s.start_write(pipe.writer, 8), s.start_read(pipe.at_holder, 8));
+    assert!(s.within(PROMISED + SECOND, read).is_err());
+    s.run(SECOND);
+    s.release_all();
+    s.within(PROMISED, write).unwrap();
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(32));
+    assert_eq!(s.holder().1.term, 1);
+    s.heal(cut);
+    s.finish();
+}
