@@ -26,6 +26,8 @@ crate::tests! {
     its_listings_say_that_they_lack_those,
     a_dead_node_that_every_daemon_has_forgotten_is_down_until_it_is_declared_dead,
     sigterm_keeps_a_jobs_only_copy_beside_a_cordoned_node,
+    so_it_does_if_both_copies_get_it_at_once,
+    and_a_fifos_saved_bytes,
     an_attach_that_is_blocked_outlasts_the_end_of_its_drained_node,
     a_serve_that_has_lost_its_node_does_not_end_in_success,
     a_node_that_is_down_is_known_by_its_last_run,
@@ -170,6 +172,46 @@ fn sigterm_keeps_a_jobs_only_copy_beside_a_cordoned_node() {
     assert!(!log_of(&rig, 2).contains("stopping at once"));
     rig.0.restart(1).unwrap();
     assert_eq!(ok(&rig, &format!("attach {id}")).lines().count(), 1000);
+}
+
+fn has_stopped(rig: &Rig, node: usize) -> bool {
+    log_of(rig, node).contains(": stopping")
+}
+
+fn so_it_does_if_both_copies_get_it_at_once() {
+    let rig = Rig::start();
+    ok(&rig, "cordon n0");
+    let detach = |_| driftline(&rig, "run --detach").arg("seq 1000").output().unwrap().stdout;
+    let ids = Vec::from_iter((0..4).map(detach).map(|id| String::from_utf8(id).unwrap()));
+    ids.iter().for_each(|id| drop(ok(&rig, &format!("wait {id}"))));
+    (1..3).for_each(|node| terminate(&rig, node));
+    let first = eventually("one stops", || (1..3).find(|&node| has_stopped(&rig, node)));
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(!has_stopped(&rig, 3 - first));
+    rig.0.kill(first);
+    rig.0.restart(first).unwrap();
+    for id in ids {
+        assert_eq!(ok(&rig, &format!("attach {id}")).lines().count(), 1000);
+    }
+    // Each exits with 1 if it has left a keeper behind.
+    rig.0.kill(3 - first);
+    rig.0.crashed();
+}
+
+fn and_a_fifos_saved_bytes() {
+    let rig = Rig::start();
+    ok(&rig, "cordon n0");
+    let (first, second) = (rig.node(1), rig.node(2));
+    let readers = [&first, &second].map(|it| it.open_fifo("kept", Direction::Read).unwrap());
+    let near = rig.node(0);
+    let writer = near.open_fifo("kept", Direction::Write).unwrap();
+    writer.send(b"saved").unwrap();
+    let reader = near.open_fifo("kept", Direction::Read).unwrap();
+    drop(readers);
+    [first, second].into_iter().for_each(|it| it.exit().unwrap());
+    (1..3).for_each(|node| terminate(&rig, node));
+    eventually("both stop", || (1..3).all(|node| has_stopped(&rig, node)).then_some(()));
+    assert_eq!(&reader.receive(5).unwrap().unwrap().data[..], b"saved");
 }
 
 fn an_attach_that_is_blocked_outlasts_the_end_of_its_drained_node() {

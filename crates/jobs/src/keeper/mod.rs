@@ -95,6 +95,9 @@ struct Peer {
     checks: u64,
     told: Option<Progress>,
     heard: Option<Progress>,
+    /// This keeper's node is stopping, which it has told the other with that check.
+    #[serde(skip)]
+    farewell: Option<(NodeId, u64)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,10 +123,29 @@ struct Progress {
     acknowledged: u64,
 }
 
+impl Peer {
+    /// Two nodes that stop together must not each count on the other's copy. So the other keeper has to have heard of
+    /// this stop. If its own node is stopping too, only the lower may go, which is the same one for all their jobs.
+    fn outlasts_this_node(&self) -> bool {
+        self.farewell.zip(self.heard.as_ref()).is_some_and(|((here, check), theirs)| {
+            theirs.acknowledged >= check
+                && (!theirs.node.duty.is_leaving() || here < theirs.node.id)
+        })
+    }
+}
+
 impl Role {
     fn paired(whereabouts: Whereabouts, socket: Descriptor) -> Self {
         let channel = Channel::new(socket);
-        let peer = Peer { whereabouts, socket, channel, checks: 0, told: None, heard: None };
+        let peer = Peer {
+            whereabouts,
+            socket,
+            channel,
+            checks: 0,
+            told: None,
+            heard: None,
+            farewell: None,
+        };
         Self::Paired(peer.into())
     }
 }
@@ -217,6 +239,10 @@ impl Keeper {
 
     fn tell_peer(&mut self, cx: &mut Context, is_full: bool) {
         let Role::Paired(peer) = &mut self.role else { return };
+        if cx.node().duty.is_leaving() && peer.farewell.is_none() {
+            peer.checks = peer.checks.saturating_add(1);
+            peer.farewell = Some((cx.node().id, peer.checks));
+        }
         let progress = Progress {
             node: cx.node().clone(),
             positions: self.sources.iter().map(|it| it.position).collect(),
@@ -380,7 +406,7 @@ impl Program for Keeper {
 
     fn may_have_unread_input(&self) -> bool {
         let has_a_copy_elsewhere = matches!(&self.role, Role::Paired(peer)
-            if peer.heard.is_some() && !self.site.usage.has(peer.whereabouts.process));
+            if peer.outlasts_this_node() && !self.site.usage.has(peer.whereabouts.process));
         self.record.unread() > 0 && !has_a_copy_elsewhere
     }
 

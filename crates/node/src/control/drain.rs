@@ -29,6 +29,9 @@ pub struct DrainReport {
     /// An operator has asked for this drain, and may switch the node off once it has ended.
     #[serde(with = "Since::<51>")]
     pub is_operators: bool,
+    /// The attached services whose `serve` is of the release before the node's.
+    #[serde(with = "Since::<51>")]
+    pub older_callers: Vec<String>,
 }
 
 /// A process that a drain has not been able to move.

@@ -21,6 +21,8 @@ pub(super) struct Pipe {
     pub message_bytes_max: usize,
     /// The version may come only as the first word.
     has_begun: bool,
+    /// The other side is of the release before, so the next could not talk to it.
+    pub is_older: bool,
     /// That of the last message received, and so of those that are sent.
     version: Option<Version>,
     received: Backlog,
@@ -59,6 +61,7 @@ impl Pipe {
             socket,
             message_bytes_max,
             has_begun: false,
+            is_older: false,
             version: None,
             received: Backlog::default(),
             unsent: Backlog::default(),
@@ -151,9 +154,8 @@ impl Pipe {
             && !std::mem::replace(&mut self.has_begun, true)
             && word >> 16 == VERSION_MARK
         {
-            if let Err(mismatch) = Version::shared_with(word & 0xffff) {
-                return Err(self.refuse(mismatch));
-            }
+            let shared = Version::shared_with(word & 0xffff).map_err(|it| self.refuse(it))?;
+            self.is_older = shared < Version::newest();
             self.received.consume(HEADER_BYTES);
         }
         let Some((header, rest)) = self.received.rest().split_first_chunk() else {

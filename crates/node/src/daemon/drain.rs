@@ -130,6 +130,7 @@ impl Daemon {
         info!("draining for {timeout:?}, and then stopping; SIGTERM again stops at once");
         self.give(Input::Duty(Duty::Draining));
         self.front.on_change(Change::Restarting);
+        self.host.set_stopping();
         if let Some(evacuation) = &mut self.evacuation {
             let new = Termination {
                 since: Instant::now(),
@@ -290,6 +291,7 @@ impl Daemon {
             doors: self.host.services_of_doors(),
             has_only_doors: self.host.has_only_doors(),
             is_operators: self.is_operators_drain,
+            older_callers: self.control.services_of_older_callers(),
             is_cordon_saved: self.is_cordon_saved(),
             targets: self.peers.names.open().iter().filter(|&&node| node != me).count() as u32,
             moved: self.evacuation.as_ref().map_or(0, |it| it.moved),
@@ -333,9 +335,19 @@ impl Daemon {
         let idle = !report.announced && left == Holdings::default() && waited > DEADLINE;
         // A cordoned node shows that the whole cluster is not being stopped.
         let is_outlived = || self.peers.names.staying().iter().any(|&it| it != self.core.id());
+        // Its standby may be stopping too, and a node that stays can take the stream.
+        let has_bytes_to_hand_over = || {
+            let is_here =
+                |end: &EndView| (end.direction, end.node) == (Direction::Read, self.core.id());
+            self.core
+                .inboxes_after(None)
+                .any(|it| it.queued_bytes > 0 && !it.ends.iter().any(is_here))
+        };
+        let has_to_wait =
+            || is_outlived() && (self.has_saved_bytes_to_lose() || has_bytes_to_hand_over());
         if report.is_done() || idle {
             info!("stopping, with {} processes moved and nothing left", report.moved);
-        } else if report.targets == 0 && !(is_outlived() && self.has_saved_bytes_to_lose()) {
+        } else if report.targets == 0 && !has_to_wait() {
             warn!("stopping at once, as no other node is open; left here: {left:?}");
         } else if waited >= timeout {
             warn!("stopping before the drain has ended; left here: {left:?}");
