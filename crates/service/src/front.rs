@@ -150,7 +150,13 @@ impl Front for Services {
 
     fn working_services(&self) -> Vec<u64> {
         let replicas = self.replicas.borrow();
-        let works = |it: &&Entry| it.lead.as_ref().is_some_and(|it| it.status.has_a_worker());
+        let is_up =
+            |name: &str| self.roster().is_some_and(|all| all.iter().any(|it| it.name == name));
+        let works = |it: &&Entry| {
+            it.lead
+                .as_ref()
+                .is_some_and(|it| it.status.has_a_worker() && !it.status.lacks_a_door(is_up))
+        };
         replicas.iter().map(|it| it.1).filter(works).map(|it| it.desired().id).collect()
     }
 

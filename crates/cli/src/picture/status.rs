@@ -188,14 +188,27 @@ fn register_problems(roll: &[MemberHealth]) -> Vec<String> {
 
 fn service_problems(services: &[Service], nodes: &[Node]) -> Vec<String> {
     let working = BTreeSet::from_iter(nodes.iter().flat_map(|it| &it.working_services));
-    let is_up = |it: &Service| {
-        it.leader().map_or(working.contains(&it.desired.id), |it| it.1.has_a_worker())
+    let is_up = |name: &str| nodes.iter().any(|it| it.name == name && it.state == State::Up);
+    let lack = |service: &Service| match service.leader() {
+        None if working.contains(&service.desired.id) => None,
+        None => Some("no worker known to be up, or a door down"),
+        Some((_, status)) if !status.has_a_worker() => Some("no worker known to be up"),
+        Some((_, status)) => {
+            status.lacks_a_door(is_up).then_some("a door down on a node that is up")
+        }
     };
-    let down = services.iter().filter(|it| it.desired.workers > 0 && !is_up(it));
-    let names = Vec::from_iter(down.map(|it| format!("~{}/{}", it.key.owner, it.key.name)));
-    let names = Vec::from_iter(names.iter().map(String::as_str));
-    let problem = || format!("services with no worker known to be up: {}", some_of(&names));
-    Vec::from_iter((!names.is_empty()).then(problem))
+    let mut lacking = BTreeMap::<_, Vec<_>>::new();
+    for service in services.iter().filter(|it| it.desired.workers > 0) {
+        let name = format!("~{}/{}", service.key.owner, service.key.name);
+        lack(service).into_iter().for_each(|it| lacking.entry(it).or_default().push(name.clone()));
+    }
+    let problem = |(lack, names): (&str, Vec<String>)| {
+        format!(
+            "services with {lack}: {}",
+            some_of(&Vec::from_iter(names.iter().map(String::as_str)))
+        )
+    };
+    lacking.into_iter().map(problem).collect()
 }
 
 fn node_problems(nodes: &[Node]) -> Vec<String> {

@@ -343,7 +343,7 @@ pub struct NodeUsage {
     pub load: NodeLoad,
     /// How many it has anything of, whoever owns them.
     pub services: u64,
-    /// The identifiers of those that it leads and that have a worker, for a caller who may not list them here.
+    /// The identifiers of those that it leads and that have a worker and their doors, for a caller who may not list them here.
     #[serde(with = "Since::<51>")]
     pub working_services: Vec<u64>,
 }

@@ -22,6 +22,7 @@ crate::tests! {
     it_is_scaled_and_a_worker_too_many_finishes_its_connection,
     no_connection_waits_for_a_worker_that_retires,
     status_is_not_healthy_while_it_has_no_worker_up,
+    nor_while_its_door_is_down_on_a_node_that_is_up,
 }
 
 fn it_outlives_its_leader_and_a_door_comes_back_with_an_empty_disk() {
@@ -269,4 +270,18 @@ fn status_is_not_healthy_while_it_has_no_worker_up() {
     fs::write(rig.0.dir().join("broken"), "").unwrap();
     ok(&rig, "service scale echo 1");
     assert!(problems().contains("no worker known to be up: ~0/echo"));
+}
+
+fn nor_while_its_door_is_down_on_a_node_that_is_up() {
+    let rig = start(4, ArbiterKind::Embedded);
+    let door = serve(&rig, &[0], 1)[0];
+    settled(&rig, 1, 1);
+    rig.0.kill(0);
+    let squatter = eventually("its port is free", || std::net::TcpListener::bind(door).ok());
+    rig.0.restart(0).unwrap();
+    let status = || ok(&rig, "status --json");
+    eventually("the problem", || status().find("a door down on a node that is up: ~0/echo"));
+    drop(squatter);
+    eventually("its end", || (!status().contains("~0/echo")).then_some(()));
+    echo(&connect(door).unwrap(), b"a").unwrap();
 }

@@ -172,4 +172,11 @@ impl Status {
     pub fn has_a_worker(&self) -> bool {
         self.workers.iter().any(|it| it.is_ready && !it.is_retiring)
     }
+
+    /// Whether a door is down though its node `is_up`.
+    pub fn lacks_a_door(&self, is_up: impl Fn(&str) -> bool) -> bool {
+        let is_down =
+            |it: &&DoorStatus| matches!(it.state, DoorState::Absent | DoorState::Failed(_));
+        self.doors.iter().filter(is_down).any(|it| is_up(&it.node))
+    }
 }
