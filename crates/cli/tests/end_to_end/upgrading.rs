@@ -1,6 +1,7 @@
 //! What `driftline upgrade` refuses. `scripts/test-upgrade` takes a cluster from one protocol to the next.
 
-use std::process::Stdio;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
 use driftline_client::Node;
 use serde_json::Value;
@@ -45,6 +46,62 @@ fn a_drain_that_cannot_end_is_called_off() {
     assert_eq!(of_each_node(&sandbox, "duty"), ["open"; 3]);
     assert_eq!(of_each_node(&sandbox, "id"), first);
     immovable.pipe().unwrap();
+}
+
+#[test]
+fn nodes_whose_work_may_run_only_on_each_other_go_apart() {
+    let sandbox = Sandbox::with_cluster(5);
+    let first = of_each_node(&sandbox, "id");
+    let names =
+        sandbox.list("nodes").into_iter().map(|it| (it["zone"].to_string(), it["name"].clone()));
+    let mut names = Vec::from_iter(names);
+    names.sort_by(|a, b| a.0.cmp(&b.0));
+    let [one, other] = [0, 1].map(|it| names[it].1.as_str().unwrap());
+    sandbox.ok(&format!(
+        "serve --name echo -d --workers 2 --nodes {one},{other} --listen {}=127.0.0.1:0 -- cat",
+        names[4].1.as_str().unwrap()
+    ));
+    eventually("a worker on each", || {
+        let workers = sandbox.list("service list").remove(0)["workers"].to_string();
+        [one, other].iter().all(|it| workers.contains(&format!("\"{it}\"")))
+    });
+    let output = sandbox.run("upgrade --at-once 2 --timeout 20s");
+    assert!(output.status.success(), "{}", text(&output.stderr));
+    assert!(text(&output.stderr).contains("will go apart"));
+    assert!(of_each_node(&sandbox, "id").iter().all(|it| !first.contains(it)));
+}
+
+#[test]
+fn it_does_not_begin_where_it_would_end_the_service_of_an_older_serve() {
+    let sandbox = Sandbox::with_cluster(3);
+    let release = |by: &str, arguments: &str| {
+        let (copy, model) =
+            (sandbox.path().join(format!("release{by}")), sandbox.command(arguments));
+        let mut stamp =
+            Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/stamp-next-release"));
+        assert!(
+            stamp
+                .arg(format!("--by={by}"))
+                .arg(model.get_program())
+                .arg(&copy)
+                .status()
+                .unwrap()
+                .success()
+        );
+        let mut command = Command::new(copy);
+        command.args(model.get_args()).envs(model.get_envs().map(|(name, it)| (name, it.unwrap())));
+        command.current_dir(sandbox.path()).stdin(Stdio::null());
+        command
+    };
+    let first = of_each_node(&sandbox, "id");
+    let mut serve = release("-1", "serve --name echo --workers 1 --listen 127.0.0.1:0 -- cat");
+    let mut serve = serve.stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(serve.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    let output = release("1", "upgrade --timeout 20s").output().unwrap();
+    serve.kill().and_then(|()| serve.wait()).unwrap();
+    assert!(text(&output.stderr).contains("/echo on n"), "{}", text(&output.stderr));
+    assert_eq!(output.status.code(), Some(1));
+    assert_eq!(of_each_node(&sandbox, "id"), first);
 }
 
 #[test]

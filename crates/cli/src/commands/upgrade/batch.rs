@@ -1,9 +1,11 @@
 //! Which nodes may be out together, and their drain.
 
 use std::collections::BTreeSet;
+use std::fmt;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use driftline_codec::{New, Version};
+use driftline_codec::{New, Release, Version};
 use driftline_core::Duty;
 use driftline_node::control::{DrainReport, Request, RestartStep};
 
@@ -11,7 +13,7 @@ use super::Upgrade;
 use super::daemons::Daemon;
 use super::journal::Journal;
 use crate::maintenance::{Stays, Subject};
-use crate::output::some_of;
+use crate::output::{self, some_of};
 
 /// A write needs two nodes, so no batch leaves fewer open.
 const OPEN_MIN: usize = 2;
@@ -22,7 +24,18 @@ const NAMES_BYTES_MAX: usize = driftline_node::register::VALUE_BYTES_MAX / 2;
 
 pub struct Waiting {
     node: Daemon,
+    /// No two nodes of a batch have one of these in common.
     services: BTreeSet<String>,
+}
+
+#[derive(Debug)]
+struct CalledOff(Duration);
+
+impl fmt::Display for CalledOff {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let timeout = humantime::format_duration(self.0);
+        write!(f, "a drain did not end within {timeout}, and was called off")
+    }
 }
 
 impl Upgrade<'_> {
@@ -35,6 +48,7 @@ impl Upgrade<'_> {
             let Subject { report, .. } = self.reach(name)?;
             check_is_not_drained(name, &report, journal)?;
             self.check_doors(name, &report)?;
+            check_callers(&node, &report)?;
             Ok(Waiting { node, services: report.doors.into_iter().flatten().collect() })
         };
         let waiting: Vec<_> = nodes.into_iter().map(admit).collect::<Result<_>>()?;
@@ -45,16 +59,18 @@ impl Upgrade<'_> {
         Ok(waiting)
     }
 
-    /// Takes the next batch out of `waiting`, and returns its names once it is back.
+    /// Takes the next batch out of `waiting`, and returns its names once it is back. If its nodes may have held
+    /// each other's drains up, it puts them back to go apart.
     pub(super) fn roll_batch(
         &self,
         waiting: &mut Vec<Waiting>,
         at_once: usize,
         journal: &mut Journal,
-    ) -> Result<String> {
+    ) -> Result<Option<String>> {
         let nodes = self.await_whole()?.nodes;
         let open = nodes.iter().filter(|it| it.duty == Duty::Open).count();
-        let names = choose(waiting, at_once, open)?;
+        let mut chosen = choose(waiting, at_once, open)?;
+        let names = Vec::from_iter(chosen.iter().map(|it| it.node.name.clone()));
         for name in &names {
             check_is_not_drained(name, &self.reach(name)?.report, journal)?;
         }
@@ -72,6 +88,11 @@ impl Upgrade<'_> {
                 self.restart(&batch, self.args.restart_node.as_deref())
             });
         if outcome.is_err() && self.check_is_ours(journal).is_ok() {
+            let is_held_up = |it: &&mut Waiting| {
+                self.reach(&it.node.name)
+                    .is_ok_and(|it| it.report.duty.is_leaving() && !it.report.may_restart())
+            };
+            let held_up = Vec::from_iter(chosen.iter_mut().filter(is_held_up));
             // A node that was not restarted is to take work again. One that cannot be asked is down.
             for node in batch {
                 let older = match node.duty {
@@ -84,8 +105,18 @@ impl Upgrade<'_> {
                 };
                 self.reach(&node.name).ok().filter(is_due).map(|mut it| it.ask(request));
             }
+            // Their work may be allowed, or have room, only on each other.
+            if held_up.len() > 1 && outcome.as_ref().is_err_and(|it| it.is::<CalledOff>()) {
+                let apart = some_of(&Vec::from_iter(held_up.iter().map(|it| &*it.node.name)));
+                output::note(format_args!(
+                    "{apart} could not be drained together, and will go apart"
+                ));
+                held_up.into_iter().for_each(|it| _ = it.services.insert(apart.clone()));
+                waiting.splice(..0, chosen);
+                return Ok(None);
+            }
         }
-        outcome.map(|()| some_of(&Vec::from_iter(names.iter().map(String::as_str))))
+        outcome.map(|()| Some(some_of(&Vec::from_iter(names.iter().map(String::as_str)))))
     }
 
     /// Until all of them are ready for SIGTERM at once.
@@ -127,9 +158,7 @@ impl Upgrade<'_> {
             ensure!(waits.is_empty(), waits.join("\n"));
             Ok(Ok(()))
         };
-        let timeout = humantime::format_duration(self.args.timeout);
-        self.retry(attempt)
-            .with_context(|| format!("a drain did not end within {timeout}, and was called off"))?
+        self.retry(attempt).context(CalledOff(self.args.timeout))?
     }
 
     fn reach(&self, name: &str) -> Result<Subject> {
@@ -161,10 +190,23 @@ fn check_is_not_drained(name: &str, report: &DrainReport, journal: &Journal) -> 
     Ok(())
 }
 
+/// A release turns away a `serve` that is two protocols behind, and its service would be removed.
+fn check_callers(node: &Daemon, report: &DrainReport) -> Result<()> {
+    let services = Vec::from_iter(report.older_callers.iter().map(String::as_str));
+    ensure!(
+        services.is_empty() || node.release.protocol >= Release::ours().protocol,
+        "the `driftline serve` of {} on {} is from before the last upgrade, and this one would end \
+         its service; start it again first",
+        some_of(&services),
+        node.name
+    );
+    Ok(())
+}
+
 /// No two of them have doors of one service. One more node than a write needs stays open, if there is one.
-fn choose(waiting: &mut Vec<Waiting>, at_once: usize, mut open: usize) -> Result<Vec<String>> {
+fn choose(waiting: &mut Vec<Waiting>, at_once: usize, mut open: usize) -> Result<Vec<Waiting>> {
     let (mut names, mut services) = (Vec::new(), BTreeSet::new());
-    waiting.retain(|it| {
+    let chosen = waiting.extract_if(.., |it| {
         let left_open = open.saturating_sub((it.node.duty == Duty::Open).into());
         let fits = names.len() < at_once
             && names.iter().map(|it: &String| it.len() + 3).sum::<usize>() < NAMES_BYTES_MAX
@@ -175,10 +217,11 @@ fn choose(waiting: &mut Vec<Waiting>, at_once: usize, mut open: usize) -> Result
             names.push(it.node.name.clone());
             services.extend(it.services.clone());
         }
-        !fits
+        fits
     });
-    ensure!(!names.is_empty(), TOO_FEW);
-    Ok(names)
+    let chosen = Vec::from_iter(chosen);
+    ensure!(!chosen.is_empty(), TOO_FEW);
+    Ok(chosen)
 }
 
 #[cfg(test)]
@@ -201,7 +244,8 @@ mod tests {
         let (mut waiting, mut all) =
             (Vec::from_iter(doors.iter().enumerate().map(waiting)), vec![]);
         while !waiting.is_empty() {
-            all.push(choose(&mut waiting, at_once, doors.len())?.concat());
+            let chosen = choose(&mut waiting, at_once, doors.len())?;
+            all.push(chosen.into_iter().map(|it| it.node.name).collect());
         }
         Ok(all)
     }

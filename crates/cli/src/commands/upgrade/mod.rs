@@ -113,7 +113,9 @@ impl Upgrade<'_> {
                 output::note(format_args!("the member at {} is back", member.name));
             }
             while !waiting.is_empty() {
-                let names = self.roll_batch(&mut waiting, at_once, journal)?;
+                let Some(names) = self.roll_batch(&mut waiting, at_once, journal)? else {
+                    continue;
+                };
                 let done = node_count - waiting.len();
                 output::note(format_args!("back: {names} ({done} of {node_count})"));
             }
