@@ -57,7 +57,7 @@ A node's own mounts below an equal path count as declared, or a container with a
 
 ### Protocol 50
 
-A plan of that protocol has no description. The node then denies every name, as before, and shows only the links without which no program starts. A line that names another link, or works behind one, stays beside its caller.
+A plan of that protocol has no description. The node then denies every name, as before, and shows its own links that lead into sight; at first it showed only those without which no program starts, [which broke running jobs](bug-an-upgrade-took-a-link-from-under-a-job.md). A line that names another link, or works behind one, stays beside its caller.
 
 ## The oracle
 

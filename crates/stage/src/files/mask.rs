@@ -160,20 +160,24 @@ fn is_shut_off(path: &Path, sight: &Sight, plan: &Plan) -> bool {
 ///
 /// A way that the caller has not described is shown as the node has it. The caller lacks it, or it leads to a path that
 /// only this node declares. Of its own links the node shows only those that every system has, such as `/bin`.
+/// A line that began under protocol 50 has no description, and keeps the links that lead into sight, which it had there.
 fn outline(top: &Region, regions: &[Region], sight: &Sight, plan: &Plan) -> Outline {
     let is_inside =
         |path: &Path| path.starts_with(&top.path) && sight.access(path) == Access::Masked;
     let below = || regions.iter().filter(|it| it.path.starts_with(&top.path));
     let ways = below().flat_map(|it| it.path.ancestors().skip(1));
     let ways = BTreeSet::from_iter(ways.filter(|it| it.starts_with(&top.path)));
-    let entries =
-        ["/", "/var"].into_iter().filter(|it| ways.contains(Path::new(it))).flat_map(fs::read_dir);
+    let is_described = plan.callers_description.is_given;
+    let has_links = |it: &&&Path| !is_described || ["/", "/var"].map(Path::new).contains(it);
+    let entries = ways.iter().filter(has_links).flat_map(fs::read_dir);
+    let is_shown = |path: &Path, target: &Path| match is_described {
+        true => sight.is_systems(path, target),
+        false => path.canonicalize().is_ok_and(|it| sight.access(&it) != Access::Masked),
+    };
     let systems = entries.flatten().flatten().filter_map(|it| {
         let path = it.path();
-        let target = fs::read_link(&path)
-            .ok()
-            .filter(|it| is_inside(&path) && sight.is_systems(&path, it))?
-            .into();
+        let target =
+            fs::read_link(&path).ok().filter(|it| is_inside(&path) && is_shown(&path, it))?.into();
         let attributes = lstat(&path).ok()?.into();
         Some((path, Entry::Link(Link { target, attributes })))
     });

@@ -35,6 +35,8 @@ const LINKS_MAX: usize = 40;
 /// No path in it has a symbolic link on its way.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DiskDescription {
+    /// A line of the protocol before comes without one, which is not the same as an empty one.
+    pub(crate) is_given: bool,
     /// The digests of all names in each directory. If two names have the same, an absent file is only denied.
     pub(crate) names: BTreeMap<OsString, BTreeSet<u32>>,
     pub(crate) links: BTreeMap<OsString, Link>,
@@ -149,8 +151,8 @@ impl Way {
 impl<'a> Describer<'a> {
     /// `declared` are the paths that the caller's node declares. It begins with the ways to those.
     pub fn new(declared: &'a [PathBuf], view: &'a View) -> Self {
-        let (directories, description) = Default::default();
-        let mut it = Self { declared, view, directories, description, bytes: 0 };
+        let description = DiskDescription { is_given: true, ..Default::default() };
+        let mut it = Self { declared, view, directories: BTreeMap::new(), description, bytes: 0 };
         let ways = BTreeSet::from_iter(declared.iter().filter_map(|it| it.parent()));
         ways.into_iter().for_each(|way| it.add(way));
         // A program may take any of these without naming it, as it does `/bin` and `/var/run`.
@@ -210,7 +212,7 @@ impl<'a> Describer<'a> {
 
     /// Inside a stage it takes in what that stage's caller has described. To look at a masked path would fail the stage.
     pub fn finish(mut self) -> (Vec<(OsString, Directory)>, DiskDescription) {
-        if let Some((directories, DiskDescription { names, links })) =
+        if let Some((directories, DiskDescription { names, links, .. })) =
             self.view.masks().find_map(inherited)
         {
             self.directories.extend(directories);

@@ -68,6 +68,21 @@ fn a_link_on_the_way_is_the_callers_also_after_a_move() {
     assert_eq!(said, "new\n/srv/local/home/project\n/srv/local/home\n");
 }
 
+/// An upgrade moves such stages to nodes of this release.
+#[test]
+fn a_line_of_the_protocol_before_keeps_a_link_that_every_machine_has() {
+    let machines = with_stages_on("c");
+    machines.on("c", "ln -s shared /srv/data");
+    machines.write("stamp.py", include_str!("../../../../../scripts/stamp-next-release"));
+    let rig = machines.path().display();
+    let setting = format!(
+        "ln -sn shared /srv/data; echo one >table
+        python3 {rig}/stamp.py --by=-1 {rig}/driftline /srv/scratch/driftline
+        run() {{ /srv/scratch/driftline run \"$@\"; }}"
+    );
+    assert_eq!(machines.hidden(&setting, "/srv/data/table", "cat $P", 0, ""), "one\n");
+}
+
 #[test]
 fn a_line_that_names_another_link_stays_beside_its_caller() {
     let machines = with_stages_on("c");
