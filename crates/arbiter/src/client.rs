@@ -5,6 +5,7 @@
 
 mod calls;
 mod conversation;
+mod dials;
 mod queries;
 pub(crate) mod view;
 

@@ -21,7 +21,7 @@ use crate::wire::Hello;
 use crate::{CERTIFICATE_NAME, Error, Ration, complain};
 
 const PROTOCOL: &[u8] = b"driftline-arbiter";
-const HELLO_PATIENCE: Duration = Duration::from_secs(10);
+pub const HELLO_PATIENCE: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 /// A whole cluster may dial at once.
 const BACKLOG: u32 = 4096;

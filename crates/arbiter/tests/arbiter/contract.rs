@@ -25,6 +25,7 @@ pub const TESTS: &[(&str, Test)] = named![
     the_first_proposal_stands,
     the_verdict_of_a_slow_arbiter_is_heard,
     so_are_its_answers_about_names,
+    a_node_joins_and_keeps_its_lease_behind_a_round_trip_of_seconds,
     other_eras_are_refused,
     a_name_lasts_as_long_as_its_keepers,
     every_node_learns_the_whole_roster,
@@ -104,6 +105,19 @@ fn so_are_its_answers_about_names(rig: Rig) {
         a.answer(query) == bound(1, &a)
     };
     eventually("one after another is answered", || (0..4).all(&mut is_answered).then_some(()));
+}
+
+fn a_node_joins_and_keeps_its_lease_behind_a_round_trip_of_seconds(rig: Rig) {
+    let (delay, mut near) = (Delay::before(&rig.addresses), rig.node("near"));
+    // Longer than a client waits for a member before it dials another.
+    delay.set(Duration::from_millis(2500));
+    let mut far = Node::start(&rig.authority, &delay.addresses, "far");
+    far.wait("it is registered", |far| far.era.is_some());
+    // Longer than a lease.
+    thread::sleep(Duration::from_secs(12));
+    let last = rig.node("last");
+    near.wait("it has heard all that came before", |it| it.roster.contains_key(&last.id()));
+    assert!(near.roster.contains_key(&far.id()) && !near.ever_left.contains(&far.id()));
 }
 
 fn other_eras_are_refused(rig: Rig) {
