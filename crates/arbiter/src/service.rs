@@ -2,6 +2,9 @@
 //!
 //! Whoever holds the `Queue` puts the commands in order and applies them. Nothing is answered in any
 //! other way, reads included, so every answer is linearizable however far this copy lags.
+//!
+//! Renewals and the questions of moves and failovers have a lane of their own, since a user on a dozen nodes can
+//! fill the other with names. They carry no serial number that must rise, so they may overtake.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -14,7 +17,7 @@ use crate::protocol;
 use crate::register::Revision;
 use crate::wire::ToNode;
 
-/// Past this, commands are dropped, and their senders give up on them in time.
+/// Past this in one lane, commands are dropped, and their senders give up on them in time.
 const QUEUED_MAX: usize = 2 * driftline_core::NAMES_RECLAIMED_AT_ONCE;
 pub const BATCH_MAX: usize = 512;
 /// Renewals are in no hurry, and etcd's cost is in the number of batches.
@@ -25,6 +28,7 @@ pub type ReplyTo = mpsc::UnboundedSender<ToNode>;
 pub struct Service {
     ledger: Mutex<Ledger>,
     queue: mpsc::Sender<(Command, ReplyTo)>,
+    urgent: mpsc::Sender<(Command, ReplyTo)>,
     news: watch::Sender<()>,
     revisions: watch::Sender<Revisions>,
 }
@@ -39,6 +43,7 @@ pub struct Revisions {
 /// Dropping it ends the service, and with it every session.
 pub struct Queue {
     receiver: mpsc::Receiver<(Command, ReplyTo)>,
+    urgent: mpsc::Receiver<(Command, ReplyTo)>,
     gathered: Vec<(Command, ReplyTo)>,
     due: Instant,
 }
@@ -50,12 +55,15 @@ impl Service {
     /// Must be called within a runtime.
     pub fn start(ledger: Ledger) -> (Arc<Self>, Queue) {
         protocol::follow(ledger.protocol());
-        let (queue, receiver) = mpsc::channel(QUEUED_MAX);
+        let [(queue, receiver), (urgent, urgent_receiver)] = [QUEUED_MAX; 2].map(mpsc::channel);
         let (news, revisions) =
             (watch::Sender::new(()), watch::Sender::new(Revisions::of(&ledger)));
-        let service = Arc::new(Self { ledger: ledger.into(), queue, news, revisions });
+        let service = Arc::new(Self { ledger: ledger.into(), queue, urgent, news, revisions });
         tokio::spawn(Arc::clone(&service).keep_time());
-        (service, Queue { receiver, gathered: Vec::new(), due: Instant::now() })
+        (
+            service,
+            Queue { receiver, urgent: urgent_receiver, gathered: Vec::new(), due: Instant::now() },
+        )
     }
 
     pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
@@ -63,7 +71,12 @@ impl Service {
     }
 
     pub fn submit(&self, command: Command, reply_to: &ReplyTo) {
-        let _ = self.queue.try_send((command, reply_to.clone()));
+        let lane = match &command {
+            Command::Renew(_) => &self.urgent,
+            Command::Query { query, .. } if query.question().is_some() => &self.urgent,
+            _ => &self.queue,
+        };
+        let _ = lane.try_send((command, reply_to.clone()));
     }
 
     /// Waits until the command has been applied. Says false if it was dropped.
@@ -132,17 +145,29 @@ impl Queue {
     pub async fn next_batch(&mut self) -> (Vec<Command>, Askers) {
         let can_wait = |(command, _): &(Command, ReplyTo)| matches!(command, Command::Renew(_));
         while self.gathered.len() < BATCH_MAX && self.gathered.iter().all(can_wait) {
-            let (held, room) = (self.gathered.len(), BATCH_MAX - self.gathered.len());
+            let held = self.gathered.len();
             tokio::select! {
-                _ = self.receiver.recv_many(&mut self.gathered, room) => if held == 0 {
-                    self.due = Instant::now() + RENEWAL_DELAY;
-                },
+                next = self.urgent.recv() => self.gathered.extend(next),
+                next = self.receiver.recv() => self.gathered.extend(next),
                 () = sleep_until(self.due), if held > 0 => break,
             }
+            if held == 0 {
+                self.due = Instant::now() + RENEWAL_DELAY;
+            }
+            self.gather(true, BATCH_MAX / 2);
+            self.gather(false, BATCH_MAX);
+            self.gather(true, BATCH_MAX);
         }
         let wanted = self.gathered.drain(..).filter(|(_, asker)| !asker.is_closed());
         let (commands, askers) = wanted.unzip();
         (commands, Askers(askers))
+    }
+
+    /// Takes what waits in one lane, until the batch has so many.
+    fn gather(&mut self, is_urgent: bool, most: usize) {
+        let lane = if is_urgent { &mut self.urgent } else { &mut self.receiver };
+        let room = most.saturating_sub(self.gathered.len());
+        self.gathered.extend(std::iter::from_fn(|| lane.try_recv().ok()).take(room));
     }
 }
 
@@ -151,5 +176,29 @@ impl Askers {
         for (asker, reply) in self.0.into_iter().zip(replies) {
             let _ = asker.send(reply);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftline_core::{Id, NodeId, Query, Question};
+
+    use super::*;
+    use crate::wire::Serial;
+
+    #[tokio::test]
+    async fn a_flood_of_names_keeps_out_no_renewal_and_no_question() {
+        let (service, mut queue) = Service::start(Ledger::new(1, &[([127, 0, 0, 1], 1).into()]));
+        let ((reply_to, _replies), node) = (mpsc::unbounded_channel(), NodeId(1));
+        let ask =
+            |query| service.submit(Command::Query { node, serial: Serial(1), query }, &reply_to);
+        (0..2 * QUEUED_MAX).for_each(|it| ask(Query::Resolve { name: it.to_string() }));
+        let era = service.ledger().era();
+        ask(Query::Propose(Question { era, subject: Id { birth: node, serial: 1 } }));
+        service.submit(Command::Renew(node), &reply_to);
+        let (batch, _) = queue.next_batch().await;
+        let is_name =
+            |it: &&Command| matches!(it, Command::Query { query: Query::Resolve { .. }, .. });
+        assert_eq!((batch.len(), batch.iter().filter(is_name).count()), (BATCH_MAX, BATCH_MAX - 2));
     }
 }
