@@ -16,6 +16,9 @@ pub(super) const BATCH: usize = 16;
 pub(super) const DATAGRAM_BYTES_MAX: usize = driftline_mesh::DATAGRAM_BYTES_MAX + OVERHEAD_BYTES;
 /// Room for a probe from each of thousands of peers.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+/// A datagram for a dead machine of the same subnet stays charged to its socket for the 3 s in which the kernel asks
+/// for that address. With the usual buffer a hundred of them would silence this node to the living.
+const SEND_BUFFER_BYTES: usize = 4 << 20;
 /// Class selector 6, which is for a network's own control, and the highest priority that needs no privilege.
 const TRAFFIC_CLASS: u32 = 6 << 5;
 const PRIORITY: u32 = 6;
@@ -42,8 +45,10 @@ fn tune(socket: UdpSocket) -> io::Result<UdpSocket> {
     socket.set_nonblocking(true)?;
     sys::stamp_arrivals(&socket)?;
     SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-    // The kernel lowers that to `net.core.rmem_max`, which does not bind a node that has `CAP_NET_ADMIN`.
+    SockRef::from(&socket).set_send_buffer_size(SEND_BUFFER_BYTES)?;
+    // The kernel lowers those to its limits, which do not bind a node that has `CAP_NET_ADMIN`.
     sockopt::set_socket_recv_buffer_size_force(&socket, RECEIVE_BUFFER_BYTES).ok();
+    sockopt::set_socket_send_buffer_size_force(&socket, SEND_BUFFER_BYTES).ok();
     if socket.local_addr()?.is_ipv4() {
         // What is never fragmented needs no identifier, which all cores would draw from one table.
         sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO)?;
@@ -131,6 +136,28 @@ mod tests {
         let socket = bind_for_answers(([127, 0, 0, 1], 0).into()).unwrap();
         let socket = SockRef::from(&socket);
         assert_eq!((socket.tos_v4().unwrap(), socket.priority().unwrap()), (0xc0, 6));
+    }
+
+    /// It runs itself again in a network namespace with a subnet on which no machine answers.
+    #[test]
+    fn datagrams_for_a_dead_rack_do_not_stop_those_for_the_living() {
+        const INSIDE: &str = "DRIFTLINE_TEST_HAS_A_DEAD_RACK";
+        if std::env::var_os(INSIDE).is_none() {
+            let script = "ip link add near type veth peer far && ip address add 10.1.0.1/24 dev near && \
+                          for it in lo near far; do ip link set $it up; done && exec $0 $1";
+            let mut again = std::process::Command::new("unshare");
+            again.args(["-n", "sh", "-c", script]).arg(std::env::current_exe().unwrap());
+            let output = again.arg("for_a_dead_rack").env(INSIDE, "1").output().unwrap();
+            assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+            return;
+        }
+        let [socket, living] = [(); 2].map(|()| bind(([10, 1, 0, 1], 0).into()).unwrap());
+        let mut batch = Batch::default();
+        for host in (2..42).cycle().take(1000) {
+            batch.push(([10, 1, 0, host], 7400).into(), |bytes| bytes.extend([0; 1200]));
+        }
+        batch.send(&socket);
+        socket.send_to(&[7], living.local_addr().unwrap()).unwrap();
     }
 
     #[test]
