@@ -79,7 +79,7 @@ impl Heartbeat {
             let count = if has_datagrams { self.receive(false) } else { 0 };
             let is_behind = answers == BATCH || count == BATCH;
             let strangers = self.serve_streams();
-            let lag = self.watchdog.look(self.shared.now(), &self.shared.main_loop);
+            let lag = self.watchdog.look(|| self.shared.now(), &self.shared.main_loop);
             lender.iter().for_each(|lender| lender.follow(lag));
             let Some(deadline) = self.step(lag) else { return };
             // What waits in the socket may be a witness's answer, and reading costs far less than sending.

@@ -1,7 +1,8 @@
 //! How the heartbeat thread sees the main loop: how far behind it is, and whether it has hung.
 //!
 //! Heartbeats speak for a node whose main loop is busy, and its peers then wait however long that
-//! takes. So they must not speak for one that has hung, and the daemon aborts if it does.
+//! takes. So they stop while one turn is stuck, which makes the node a paused one, and the daemon aborts if that
+//! turn has hung in the daemon's own code. A wait in the kernel may yet end, and an abort kills every process of the node.
 //! A loop that is only waiting for a core has not hung: with a sixtieth of one, a turn can take
 //! over ten seconds. So while it is runnable only its own CPU time counts, however it is kept from
 //! running: by other threads, by a cgroup's limit or by signals. Nor has one that keeps reading pages in.
@@ -21,7 +22,7 @@ use mio::{Poll, Waker};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::param::clock_ticks_per_second;
 use rustix::process::Pid;
-use tracing::error;
+use tracing::{error, warn};
 
 use super::interrupter::Interrupter;
 
@@ -30,6 +31,8 @@ const STANDSTILL_MAX: Duration = Duration::from_secs(10);
 pub(super) const LOOK_GAP_MAX: Duration = Duration::from_millis(500);
 /// Looking more often would only cost a witness a system call for every datagram.
 const LOOK_GAP_MIN: Duration = Duration::from_millis(100);
+/// How soon heartbeats follow a loop that turns again.
+const STUCK_LOOK_GAP: Duration = Duration::from_millis(10);
 const ASLEEP: i64 = i64::MAX;
 
 pub(crate) struct MainLoop {
@@ -51,29 +54,39 @@ pub(crate) struct MainLoop {
 #[derive(Clone, Copy, Default)]
 struct Sample {
     is_runnable: bool,
-    /// For how long in all it has run, and has stood in the scheduler's queue.
+    /// It waits for a device, or for one of the kernel's own locks.
+    is_uninterruptible: bool,
+    /// For how long in all it has run, how much of that in the kernel, and how long it has stood in the scheduler's queue.
     ran: Duration,
+    ran_in_kernel: Duration,
     queued: Duration,
     major_faults: u64,
 }
 
-/// Adds up the time in which the main loop could have run, but was not let.
+/// Adds up the time that the main loop has lost through no fault of its own.
 #[derive(Default)]
-struct Starvation {
+struct Hindrance {
     last: Option<(Time, Sample)>,
-    total: Duration,
+    /// It could have run, but was not let.
+    starved: Duration,
+    in_kernel: Duration,
 }
 
-impl Starvation {
-    fn note(&mut self, now: Time, sample: Sample) -> Duration {
+impl Hindrance {
+    fn note(&mut self, now: Time, sample: Sample) {
         let (then, before) = self.last.replace((now, sample)).unwrap_or((now, sample));
         let gap = now.since(then).min(LOOK_GAP_MAX);
-        self.total += if sample.is_runnable {
+        let starved = if sample.is_runnable {
             gap.saturating_sub(sample.ran.saturating_sub(before.ran))
         } else {
             gap.min(sample.queued.saturating_sub(before.queued))
         };
-        self.total
+        let in_kernel = match sample.is_uninterruptible {
+            true => gap,
+            false => sample.ran_in_kernel.saturating_sub(before.ran_in_kernel),
+        };
+        self.starved += starved;
+        self.in_kernel += in_kernel.min(gap - starved);
     }
 }
 
@@ -120,17 +133,23 @@ impl MainLoop {
         self.handle.unpark();
     }
 
-    /// Says where the loop stands, in the kernel and in this program, and ends the process.
-    fn abort(&self) -> ! {
+    /// Says where the loop stands in the kernel.
+    fn complain(&self) {
         let kernel = |file| {
             let path = format!("/proc/self/task/{}/{file}", self.thread.as_raw_pid());
             std::fs::read_to_string(path).unwrap_or_default()
         };
         let [waits_in, kernel_stack] = ["wchan", "stack"].map(kernel);
-        error!(
+        warn!(
             waits_in,
-            kernel_stack, "the main loop has not turned for {STANDSTILL_MAX:?}; aborting"
+            kernel_stack,
+            "the main loop has not turned for {STANDSTILL_MAX:?}; no heartbeats go until it does"
         );
+    }
+
+    /// Says where the loop stands in this program, and ends the process.
+    fn abort(&self) -> ! {
+        error!("the main loop has hung; aborting");
         if let Some(stack) = crate::sys::last_stack_of(self.thread) {
             error!("the main loop's stack: {stack}");
         }
@@ -150,11 +169,17 @@ impl MainLoop {
         let length = self.stat.as_ref()?.read_at(&mut buffer, 0).ok()?;
         let stat = String::from_utf8_lossy(&buffer[..length]);
         let fields: Vec<_> = stat.rsplit(')').next()?.split_whitespace().collect();
-        let ticks: u64 = fields.get(11..13)?.iter().flat_map(|it| it.parse::<u64>()).sum();
+        let time = |at: usize| {
+            let ticks: u64 = fields.get(at)?.parse().ok()?;
+            Some(Duration::from_millis(ticks * 1000 / clock_ticks_per_second()))
+        };
+        let (ran_itself, ran_in_kernel) = (time(11)?, time(12)?);
         Some(Sample {
             // The watchdog's own thread may have been continued a moment before it.
             is_runnable: matches!(fields[0], "R" | "T"),
-            ran: Duration::from_millis(ticks * 1000 / clock_ticks_per_second()),
+            is_uninterruptible: fields[0] == "D",
+            ran: ran_itself + ran_in_kernel,
+            ran_in_kernel,
             queued: self.time_queued().unwrap_or_default(),
             major_faults: fields[9].parse().ok()?,
         })
@@ -175,18 +200,29 @@ pub(super) struct Watchdog {
     busy_turn: Option<u64>,
     /// For how long it has been seen so, leaving out the time when nothing ran.
     standstill: Duration,
-    /// How long it had been starved in all when the standstill was first seen, and has been since.
-    starved_before: Option<Duration>,
-    starved: Duration,
-    starvation: Starvation,
-    major_faults: u64,
-    /// How much of the standstill had passed when the last of those came.
+    /// How much of the standstill had passed when the loop last read a page in.
     paging: Duration,
+    major_faults: u64,
+    /// Since then.
+    hindrance: Hindrance,
 }
 
 impl Watchdog {
-    /// Returns how long the main loop's oldest input has waited.
-    pub fn look(&mut self, now: Time, main_loop: &MainLoop) -> Duration {
+    /// Returns how long the main loop's oldest input has waited, but not while the loop is stuck.
+    pub fn look(&mut self, now: impl Fn() -> Time, main_loop: &MainLoop) -> Duration {
+        if self.finds_stuck(now(), main_loop) {
+            main_loop.complain();
+            while self.finds_stuck(now(), main_loop) {
+                if self.has_hung() {
+                    main_loop.abort();
+                }
+                thread::sleep(STUCK_LOOK_GAP);
+            }
+        }
+        now().since(Time(main_loop.waiting_since.load(Relaxed))).max(self.standstill)
+    }
+
+    fn finds_stuck(&mut self, now: Time, main_loop: &MainLoop) -> bool {
         let turn = main_loop.turns.load(Relaxed);
         if self.looked_at.is_none_or(|last| now.since(last) >= LOOK_GAP_MIN) {
             self.observe(now, main_loop.has_work().then_some(turn), || {
@@ -198,40 +234,35 @@ impl Watchdog {
             });
         }
         // Before its first turn, a node may wait in the kernel behind hundreds that start with it.
-        if turn > 0 && self.busy_turn == Some(turn) && self.has_hung() {
-            main_loop.abort();
-        }
-        now.since(Time(main_loop.waiting_since.load(Relaxed))).max(self.standstill)
+        turn > 0 && self.busy_turn == Some(turn) && self.is_stuck()
+    }
+
+    fn is_stuck(&self) -> bool {
+        self.unhindered() >= STANDSTILL_MAX
     }
 
     fn has_hung(&self) -> bool {
-        self.standstill >= STANDSTILL_MAX + self.paging + self.starved
+        self.unhindered() >= STANDSTILL_MAX + self.hindrance.in_kernel
+    }
+
+    /// The part of the standstill in which the loop has lacked neither a core nor a page.
+    fn unhindered(&self) -> Duration {
+        self.standstill.saturating_sub(self.paging + self.hindrance.starved)
     }
 
     fn observe(&mut self, now: Time, busy_turn: Option<u64>, sample: impl Fn() -> Option<Sample>) {
-        let stands_still = busy_turn.is_some() && busy_turn == self.busy_turn;
-        let sample = stands_still.then(sample).flatten();
-        let starved = sample.map(|it| self.starvation.note(now, it));
-        self.note(now, busy_turn, || starved);
-        if let Some(Sample { major_faults, .. }) = sample
-            && std::mem::replace(&mut self.major_faults, major_faults) != major_faults
-        {
-            (self.paging, self.starved_before, self.starved) =
-                (self.standstill, starved, Duration::ZERO);
-        }
-    }
-
-    fn note(&mut self, now: Time, busy_turn: Option<u64>, starved: impl Fn() -> Option<Duration>) {
         let gap = now.since(self.looked_at.replace(now).unwrap_or(now));
         let was_busy_turn = std::mem::replace(&mut self.busy_turn, busy_turn);
         if busy_turn.is_none() || busy_turn != was_busy_turn {
-            (self.standstill, self.paging, self.starved_before, self.starved) = Default::default();
+            (self.standstill, self.paging, self.hindrance) = Default::default();
             return;
         }
         self.standstill += gap.min(LOOK_GAP_MAX);
-        if let Some(total) = starved() {
-            self.starved = total.saturating_sub(*self.starved_before.get_or_insert(total));
+        let Some(sample) = sample() else { return };
+        if std::mem::replace(&mut self.major_faults, sample.major_faults) != sample.major_faults {
+            (self.paging, self.hindrance) = (self.standstill, Hindrance::default());
         }
+        self.hindrance.note(now, sample);
     }
 }
 
@@ -243,7 +274,7 @@ mod tests {
     fn hung_at(looks: impl IntoIterator<Item = (i64, Option<i64>)>) -> Option<i64> {
         let mut watchdog = Watchdog::default();
         looks.into_iter().find_map(|(ms, turn)| {
-            watchdog.note(Time(ms * 1000), turn.map(i64::unsigned_abs), || None);
+            watchdog.observe(Time(ms * 1000), turn.map(i64::unsigned_abs), || None);
             watchdog.has_hung().then_some(ms)
         })
     }
@@ -289,6 +320,21 @@ mod tests {
     }
 
     #[test]
+    fn a_loop_that_the_kernel_holds_up_is_stuck_and_has_not_hung() {
+        let waiting = |_| Sample { is_uninterruptible: true, ..Sample::default() };
+        let spinning =
+            |ran| Sample { is_runnable: true, ran, ran_in_kernel: ran, ..Sample::default() };
+        for sample in [waiting, spinning] {
+            let mut watchdog = Watchdog::default();
+            for ms in (0..600_000).step_by(250) {
+                let sample = || Some(sample(Duration::from_millis(ms)));
+                watchdog.observe(Time(ms as i64 * 1000), Some(7), sample);
+                assert_eq!((watchdog.is_stuck(), watchdog.has_hung()), (ms >= 10_000, false));
+            }
+        }
+    }
+
+    #[test]
     fn the_kernel_shows_a_running_loop_as_runnable() {
         let poll = Poll::new().unwrap();
         let waker = Waker::new(poll.registry(), mio::Token(0)).unwrap();
@@ -301,8 +347,10 @@ mod tests {
     fn time_spent_waiting_for_a_core_is_no_part_of_a_hang() {
         let mut watchdog = Watchdog::default();
         let hung_at = (0..600_000).step_by(250).find(|&ms| {
-            let starved = || Some(Duration::from_millis(5_000 + ms * 9 / 10));
-            watchdog.note(Time(ms as i64 * 1000), Some(7), starved);
+            let queued = Duration::from_millis(5_000 + ms * 9 / 10);
+            watchdog.observe(Time(ms as i64 * 1000), Some(7), || {
+                Some(Sample { queued, ..Sample::default() })
+            });
             watchdog.has_hung()
         });
         assert!(hung_at.is_some_and(|ms| (97_000..=100_000).contains(&ms)), "{hung_at:?}");
