@@ -3,6 +3,9 @@
 //! A move that waits here costs nothing, and its process runs on. One that has begun puts its state
 //! on a link and starts its streams' deadlines. Unchecked, a node asked for more moves than it has
 //! time for fills its links with states, and attachments that wait behind them run out of time.
+//!
+//! Each user has a queue for each target, and a free place goes to the queue that holds the fewest. So no slow
+//! target, and no user's large processes, can hold other moves up for longer than one place is kept.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -17,11 +20,17 @@ const FROZEN_FOR_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Turnstile {
-    waiting: VecDeque<(ProcessId, NodeId, u64, Overlap)>,
+    /// None is empty, and that which has waited longest for a place is first.
+    queues: VecDeque<(Lane, VecDeque<Waiting>)>,
     under_way: Vec<UnderWay>,
 }
 
+/// A user, and a target.
+type Lane = (Option<u32>, NodeId);
+type Waiting = (ProcessId, u64, Overlap);
+
 struct UnderWay {
+    lane: Lane,
     process: ProcessId,
     tag: u64,
     has_place_until: Instant,
@@ -29,18 +38,28 @@ struct UnderWay {
 
 impl Turnstile {
     pub fn waiting(&self) -> usize {
-        self.waiting.len()
+        self.queues.iter().map(|(_, queue)| queue.len()).sum()
     }
 
-    pub fn push(&mut self, process: ProcessId, target: NodeId, tag: u64, overlap: Overlap) {
-        self.waiting.push_back((process, target, tag, overlap));
+    pub fn push(&mut self, lane: Lane, process: ProcessId, tag: u64, overlap: Overlap) {
+        match self.queues.iter_mut().find(|it| it.0 == lane) {
+            Some((_, queue)) => queue.push_back((process, tag, overlap)),
+            None => self.queues.push_back((lane, [(process, tag, overlap)].into())),
+        }
     }
 
     pub fn pop(&mut self, now: Instant) -> Option<Input> {
         self.next_deadline(now).filter(|&at| at <= now)?;
-        let (process, target, tag, overlap) = self.waiting.pop_front()?;
-        self.under_way.push(UnderWay { process, tag, has_place_until: now + UNANSWERED_FOR_MAX });
-        Some(Input::Move { process, target, tag, overlap })
+        let holders = Vec::from_iter(self.places(now).map(|it| it.lane));
+        let held = |&at: &usize| holders.iter().filter(|&&it| it == self.queues[at].0).count();
+        let (lane, mut queue) = self.queues.remove((0..self.queues.len()).min_by_key(held)?)?;
+        let (process, tag, overlap) = queue.pop_front()?;
+        if !queue.is_empty() {
+            self.queues.push_back((lane, queue));
+        }
+        let has_place_until = now + UNANSWERED_FOR_MAX;
+        self.under_way.push(UnderWay { lane, process, tag, has_place_until });
+        Some(Input::Move { process, target: lane.1, tag, overlap })
     }
 
     pub fn on_freeze(&mut self, now: Instant, process: ProcessId) {
@@ -55,10 +74,15 @@ impl Turnstile {
 
     /// When to try `pop`, if a move is waiting.
     pub fn next_deadline(&self, now: Instant) -> Option<Instant> {
-        self.waiting.front()?;
-        let places =
-            self.under_way.iter().map(|it| it.has_place_until).filter(|&until| now < until);
-        if places.clone().count() < PLACES { Some(now) } else { places.min() }
+        self.queues.front()?;
+        match self.places(now).count() < PLACES {
+            true => Some(now),
+            false => self.places(now).map(|it| it.has_place_until).min(),
+        }
+    }
+
+    fn places(&self, now: Instant) -> impl Iterator<Item = &UnderWay> {
+        self.under_way.iter().filter(move |it| now < it.has_place_until)
     }
 }
 
@@ -68,11 +92,38 @@ mod tests {
 
     use super::*;
 
+    const SLOW: Lane = (Some(1), NodeId(2));
+
+    fn process(serial: u64) -> ProcessId {
+        ProcessId(Id { birth: NodeId(1), serial })
+    }
+
+    #[test]
+    fn slow_moves_hold_those_of_another_user_or_target_up_for_one_place_at_most() {
+        for quick in [(Some(1), NodeId(3)), (Some(2), NodeId(2))] {
+            let (mut turnstile, start) = (Turnstile::default(), Instant::now());
+            (0..100).for_each(|tag| turnstile.push(SLOW, process(tag), tag, Overlap::None));
+            let run = |turnstile: &mut Turnstile, now| {
+                let mut ended = 0;
+                while let Some(Input::Move { process, tag, .. }) = turnstile.pop(now) {
+                    turnstile.on_freeze(now, process);
+                    if tag >= 100 {
+                        turnstile.on_ended(tag);
+                        ended += 1;
+                    }
+                }
+                ended
+            };
+            run(&mut turnstile, start);
+            (100..200).for_each(|tag| turnstile.push(quick, process(tag), tag, Overlap::None));
+            assert_eq!(run(&mut turnstile, start + FROZEN_FOR_MAX), 100);
+        }
+    }
+
     #[test]
     fn unanswered_moves_soon_yield_their_places_and_frozen_ones_do_not() {
-        let process = |serial| ProcessId(Id { birth: NodeId(1), serial });
         let mut turnstile = Turnstile::default();
-        (0..100).for_each(|tag| turnstile.push(process(tag), NodeId(2), tag, Overlap::None));
+        (0..100).for_each(|tag| turnstile.push(SLOW, process(tag), tag, Overlap::None));
         let begun =
             |turnstile: &mut Turnstile, now| std::iter::from_fn(|| turnstile.pop(now)).count();
 
