@@ -15,3 +15,13 @@ But one move can leave one for each thread that writes, and living threads count
 
 **Cost.** A node may now keep the bound and what one move leaves, which is up to 1 MiB for each thread that writes. No quota counts that.
 A stage whose reader has stood still since its last move may be refused another, with "try again", until its writers have returned. So may the second try of a move that falls back to CRIU.
+
+## It still did, by another way
+
+**Found by** an independent test of that fix. With six threads that wrote 1 MiB at a time to a reader that read in bursts, the stage ended after 2 to 44 moves: "an earlier write in flight was refused, so this one was too".
+
+**Cause.** A move leaves the writes of several threads in flight. When one is taken back, for a signal or the next move, the core takes back all behind it, with `EarlierRefused`. The output took that for the stream's end.
+
+**Fix.** It counts as any other withdrawal, and the write is made again. The ring had the same list, and now shares it.
+
+**Test.** `a_write_that_is_taken_back_with_another_threads_breaks_nothing`.

@@ -18,6 +18,7 @@ use super::fuse::{Barrier, Caller, Fuse};
 use super::ring_memory::RingMemory;
 use super::turn::Turn;
 use super::watch::Watch;
+use super::write::is_withdrawal;
 use crate::protocol::copying::{Fate, Label};
 use crate::protocol::leash::Cause;
 use crate::supervisor::preload::layout::ring::BYTES;
@@ -198,7 +199,6 @@ impl Ring {
         call: CallId,
         result: Result<Reply, CallError>,
     ) -> Result<usize, CallError> {
-        use CallError::{Cancelled, Overloaded, TimedOut, WouldBlock};
         if self.ample.completed(call) {
             self.live.is_ample = true;
             return Ok(0);
@@ -223,8 +223,8 @@ impl Ring {
         self.backlog = [&data[..], &self.backlog].concat();
         self.detach();
         match result {
-            Ok(_) | Err(Cancelled | Overloaded | WouldBlock | TimedOut) => Ok(0),
-            Err(error) => Err(error),
+            Err(error) if !is_withdrawal(&error) => Err(error),
+            _ => Ok(0),
         }
     }
 
