@@ -16,6 +16,8 @@ That leaves the budget for the last probe before a loss. But a core turns to a l
 
 It applies among over 64 members. Without that limit it changed a few of the simulator's first 10,000 seeds, and no more failed. So smaller clusters can empty the bucket too, but no false loss was seen there, where the ordinary budget is at least twice as large.
 
+**That was wrong.** An independent test cut pairs off among 40 to 58 real nodes, and in 7 of 15 partitions a pair gave each other up, where 0.2.0 did in none of 8. The scenario shows it among 40 too. The reserve now applies at every size.
+
 **Test.** `mesh_overload::a_few_that_are_cut_off_together_keep_each_other_however_often_they_try_the_lost`. On real nodes, with the partition alone and one seed, living nodes were given up 9 times before and never after.
 At full size, the seed that had 60 had none, and no violation of 14 or 15. That machine was not quiet, and the run had 57 late errors, the latest after 6.4 s; 5f87f94b had 9 to 25.
 

@@ -363,10 +363,14 @@ fn a_node_asks_its_peers_before_it_believes_slow_witnesses_again() {
 /// None of the few can be a witness, so only probes keep them in touch. Their cores keep turning to the lost.
 #[test]
 fn a_few_that_are_cut_off_together_keep_each_other_however_often_they_try_the_lost() {
-    let mut m = cluster(160);
+    [40, 58, 160].into_iter().for_each(cut_a_few_off_together);
+}
+
+fn cut_a_few_off_together(machines: usize) {
+    let mut m = cluster(machines);
     // Each round takes the row of witnesses away that the last has left on top.
     let mut bystanders = Vec::from_iter(m.machines());
-    for _ in 0..6 {
+    for _ in 0..if machines > 100 { 6 } else { 4 } {
         let row = m.witnesses(&m.roster(|it| bystanders.contains(&it), |_| false));
         bystanders.retain(|it| !row.contains(it));
     }
