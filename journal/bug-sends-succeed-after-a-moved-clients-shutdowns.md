@@ -1,6 +1,6 @@
 # Sends succeed after a moved client's shutdowns
 
-Status: open
+Status: fixed. Tests: `sockets::endings::a_unix_server_cannot_send_after_its_clients_two_shutdowns` and `nor_after_a_shutdown_for_reading_over_many_unread_bytes`.
 
 **Found by** an independent test of the endings of carried Unix connections, in 191 sequences.
 
@@ -8,3 +8,14 @@ Status: open
 After a shutdown for reading alone, with 60,000 bytes unread, two sends succeeded. One call for both ways is right. de285743 does the same.
 
 The cause has not been traced, no fix has been tried, and it has no test yet.
+
+## Later
+
+**Causes.** An anchor passed a refusal on only while it had a read waiting. After the client's shutdown for writing it has none, and the unread byte that it keeps prevented the close that would have done the same.
+And the kernel tells of a peer's shutdown for reading only by waking a writer. Unread bytes had taken the room to write, so the stage's relay saw nothing until its next send failed.
+
+**Fix.** A direction that is over counts as idle. A Unix socket that has no room is looked at every 200 ms, on either side. All nine cases of the script now give `EPIPE` at the first send.
+
+**What remains.** Nothing probes a `SOCK_SEQPACKET` socket without sending, so its first message after such a shutdown still succeeds.
+
+**Cost.** Five looks a second for a carried Unix connection whose reader is behind.

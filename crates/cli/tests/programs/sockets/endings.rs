@@ -7,6 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::time::Duration;
 
+use rustix::net::SendFlags;
 use rustix::process::Signal;
 
 use super::cluster;
@@ -330,4 +331,37 @@ fn a_close_with_bytes_unread_resets_a_declared_connection_after_any_shutdowns() 
 #[test]
 fn so_it_does_if_both_sides_move_in_between() {
     late_closes_are_the_kernels_at_a_declared_path(Moves::Before);
+}
+
+/// With `unread` bytes in its socket, a moved client shuts it down in these ways.
+fn a_unix_servers_sends_come_to_fail(unread: usize, ways: &str) {
+    let rig = rig();
+    let program = format!(
+        "pause(); it.recv({unread}, socket.MSG_PEEK | socket.MSG_WAITALL)
+for way in {ways}: it.shutdown(way); pause()
+print(len(it.makefile('rb').read()))"
+    );
+    let (mut job, mut server) = start_with(&rig, "", &program);
+    rig.ok(&rig.move_command(CLIENT));
+    server.write_all(&vec![0; unread]).unwrap();
+    for way in ways.split(',') {
+        // So that the kernel has all of them, and the anchor has heard of the last shutdown.
+        std::thread::sleep(Duration::from_millis(500));
+        job.feed(b"\n");
+        assert_eq!(job.read_line(), "paused", "{way}");
+    }
+    // An empty one shows the refusal, and cannot bring it about.
+    eventually("a send fails", || rustix::net::send(&server, &[], SendFlags::NOSIGNAL).is_err());
+    job.feed(b"\n");
+    assert_eq!(job.finish().expect(0, &[]), format!("{unread}\n"));
+}
+
+#[test]
+fn a_unix_server_cannot_send_after_its_clients_two_shutdowns() {
+    a_unix_servers_sends_come_to_fail(1_000, "[socket.SHUT_WR, socket.SHUT_RD]");
+}
+
+#[test]
+fn nor_after_a_shutdown_for_reading_over_many_unread_bytes() {
+    a_unix_servers_sends_come_to_fail(100_000, "[socket.SHUT_RD]");
 }

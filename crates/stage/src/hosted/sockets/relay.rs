@@ -182,7 +182,7 @@ pub(super) enum Next {
     /// Another, after a while: the kernel does not announce acknowledgements.
     Look,
     /// Another, after a longer while: TCP announces room only once a third of its buffer is free. That can take a slow
-    /// reader so long that the program's own socket times out.
+    /// reader so long that the program's own socket times out. See also `may_miss_refusal`.
     Retry,
     /// As `Event`, once the warden has made the program's sends fail.
     Refuse,
@@ -366,10 +366,10 @@ impl Relay {
         }
         let is_discarding = to_stream.has_discarded && to_stream.ending.is_none();
         let next = self.pass_refusal(&socket);
-        self.socket = Some(socket);
         let must_look = is_over || is_discarding;
-        let is_blocked =
-            self.role == Role::Anchor && !self.is_unix && !self.to_socket.pieces.is_empty();
+        let is_blocked = self.may_miss_refusal(&socket)
+            || self.role == Role::Anchor && !self.is_unix && !self.to_socket.pieces.is_empty();
+        self.socket = Some(socket);
         match next {
             Next::Event if must_look => Next::Look,
             Next::Event if is_blocked => Next::Retry,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use rustix::event::PollFlags;
 use rustix::net::{Shutdown, shutdown};
 
-use super::{Ending, Next, Peer, Relay, Role};
+use super::{Ending, Next, Peer, Relay, Role, ToSocket};
 use crate::hosted::sockets::records::{self, Kind};
 use crate::hosted::sockets::socket::Socket;
 use crate::sockets::socket_calls::readiness;
@@ -91,7 +91,8 @@ impl Relay {
     /// Has the sends to a Unix socket fail, once it is clear that its peer has only stopped reading.
     pub(super) fn pass_refusal(&mut self, socket: &Socket) -> Next {
         let Self { to_socket, to_stream, .. } = self;
-        let is_idle = to_socket.reading.is_some() && to_socket.pieces.is_empty();
+        let is_over = to_socket.is_shut || to_socket.is_refused;
+        let is_idle = to_socket.pieces.is_empty() && (to_socket.reading.is_some() || is_over);
         let is_known = to_stream.peer == Peer::HalfClosed;
         let is_due =
             to_stream.is_refused && to_stream.ending.is_none() && !to_stream.has_passed_refusal;
@@ -112,6 +113,12 @@ impl Relay {
             return Next::Event;
         }
         Next::Refuse
+    }
+
+    /// The kernel announces that the peer has shut down for reading only as room to write, which unread bytes can take.
+    pub(super) fn may_miss_refusal(&self, socket: &Socket) -> bool {
+        let ToSocket { is_shut, is_refused, .. } = self.to_socket;
+        self.is_unix && !(is_shut || is_refused || readiness(socket).contains(PollFlags::OUT))
     }
 
     pub(super) fn exchange_receipts(&mut self, socket: &Socket) {
