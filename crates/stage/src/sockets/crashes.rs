@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::accounts::Accounts;
 use super::queue::has_shut_writing;
-use super::socket_calls::Ends;
+use super::socket_calls::{Ends, readiness};
 use crate::moving::holdings::duplicate;
 use crate::protocol::leash::{Connections, FromWarden, SocketNews};
 use crate::supervisor::Warden;
@@ -161,7 +161,12 @@ impl Warden {
         if self.sockets.crashes.as_ref().is_some_and(|it| it.accounts.is_some()) {
             return Ok(());
         } else if call.number != libc::SYS_close || call.arguments[1] == 0 {
-            return self.sockets.crashes.iter_mut().try_for_each(|it| it.follow_new(&self.cell));
+            let Some(crashes) = &mut self.sockets.crashes else { return Ok(()) };
+            // A child has its number before it is listed, so the search that this set off may have missed it.
+            if let Some(Thread(pid)) = call.thread.first() {
+                crashes.processes.entry(pid).or_insert_with(|| follow(pid, &crashes.exits));
+            }
+            return crashes.follow_new(&self.cell);
         }
         let Some(failing) = call.thread.first() else { return Ok(()) };
         let open = sockets_of(failing.0).filter(|it| !has_shut_writing(it));
@@ -257,10 +262,12 @@ pub(super) fn status_if_exiting(thread: i32) -> Option<Option<i32>> {
     Some(is_exiting.then_some(fields.get(49)?.parse().unwrap_or(0)))
 }
 
-/// `None` until the process has begun to exit, and zero if it is too late to tell.
+/// `None` until the process has begun to fail or has ended, and zero if it is too late to tell. A thread shows zero
+/// for a moment after it has begun to exit.
 fn exit_status(pid: i32, file: &OwnedFd) -> Option<i32> {
+    let has_ended = !readiness(file).is_empty();
     if let Some(status) = status_if_exiting(pid) {
-        return status;
+        return status.filter(|&it| it != 0 || has_ended);
     }
     let mut info = [0; 16];
     info[0] = PIDFD_INFO_EXIT;

@@ -322,6 +322,20 @@ fn so_is_the_termination_of_such_a_child() {
     assert!(answers.iter().all(Result::is_err), "it passed for a clean end: {answers:?}");
 }
 
+/// The warden must now and then look at a child in the very moment in which that begins to exit.
+#[test]
+fn on_a_node_that_is_not_root_none_of_many_crashes_ends_its_answer_cleanly() {
+    let rig = without_root();
+    let service = Service::forking(&rig);
+    let is_clean = |_: &u32| io::read_to_string(call(&service.1, "end signal 11")).is_ok();
+    let clean: usize = std::thread::scope(|scope| {
+        let clients = [(); 6].map(|()| scope.spawn(|| (0..250).filter(is_clean).count()));
+        clients.into_iter().map(|it| it.join().unwrap()).sum()
+    });
+    service.stop();
+    assert_eq!(clean, 0);
+}
+
 /// Nothing tells such a node the child from a helper that has none of the server's connections.
 #[test]
 fn on_a_node_that_is_not_root_its_termination_ends_the_connection_as_the_kernel_does() {
