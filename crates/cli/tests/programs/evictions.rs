@@ -1,7 +1,10 @@
 //! Stages that cannot move: how they are shown, and how `drain --deadline` ends them.
 
 use std::fs;
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
 use std::process::Stdio;
+use std::time::Duration;
 
 use driftline_cluster::ClusterDir;
 use driftline_node::control::PinCause;
@@ -99,6 +102,25 @@ fn an_evicted_recipe_is_run_again_if_that_was_asked() {
     rig.ok(&format!("drain {node} --deadline 1h --grace 1h"));
     job.finish().expect(0, &["was sent SIGTERM", "running the recipe again"]);
     assert_eq!(fs::read_to_string(rig.path().join("out")).unwrap(), "half\nwhole\n");
+}
+
+/// Only a worker that is scaled away has a limit of its own, of half a minute.
+#[test]
+fn a_worker_has_the_whole_grace_for_its_connection() {
+    let rig = Rig::new();
+    let serve = "serve --listen n0=127.0.0.1:0 --workers 1 --no-moves --nodes n1 -- cat";
+    let mut server = Job::start(&mut rig.command(serve));
+    let mut socket = TcpStream::connect(server.read_line()).unwrap();
+    let mut echo = || socket.write_all(b"x").and_then(|()| socket.read_exact(&mut [0]));
+    echo().unwrap();
+    let mut patient = rig.start_drain("--deadline 1h --grace 1h");
+    std::thread::sleep(driftline_service::FINISHING_TIME + Duration::from_secs(3));
+    echo().expect("its connection goes on");
+    rig.ok("drain n1 --deadline 0s --timeout 60s");
+    assert_eq!(echo().unwrap_err().kind(), ErrorKind::ConnectionReset);
+    assert!(patient.wait().unwrap().success());
+    server.signal(rustix::process::Signal::TERM);
+    server.finish();
 }
 
 #[test]

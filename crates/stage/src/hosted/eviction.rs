@@ -3,7 +3,6 @@
 use std::io;
 
 use driftline_node::program::{Context, Eviction};
-use driftline_service::FINISHING_TIME;
 
 use super::{Stage, Work};
 use crate::protocol::leash::ToWarden;
@@ -15,7 +14,7 @@ impl Stage {
             (_, Work::Exiting) => return,
             // Its client would take the end of its output for a clean close, so it gets no signal.
             (Eviction::Warn, _) if self.plan.input == Input::Listener => {
-                self.retirement.get_or_insert_default().shorten(Some(FINISHING_TIME));
+                self.retirement.get_or_insert_default();
             }
             (Eviction::Warn, work) => {
                 if let Work::Running(job) = work {
