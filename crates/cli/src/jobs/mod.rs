@@ -52,6 +52,8 @@ struct OutOfReach(JobId);
 pub struct Jobs<'a> {
     dir: &'a ClusterDir,
     node: Option<Node>,
+    /// From then on, a node that cannot be joined is taken to be restarting.
+    has_joined: bool,
     /// Once the nodes of its machine have been drained.
     elsewhere: Arc<OnceLock<Places>>,
     has_gone_elsewhere: bool,
@@ -65,6 +67,7 @@ impl<'a> Jobs<'a> {
         Self {
             dir,
             node: None,
+            has_joined: false,
             elsewhere: Arc::default(),
             has_gone_elsewhere: false,
             keeper: None,
@@ -122,11 +125,12 @@ impl<'a> Jobs<'a> {
 
     /// Waits while a lost keeper is being replaced.
     pub fn ask(&mut self, id: JobId, query: Query) -> Result<Answer> {
-        self.join()?;
+        if !self.has_joined {
+            self.join()?;
+        }
         let (mut waited, overdue_after) = (Duration::ZERO, self.named_within.max(TIMEOUT / 2));
         let _waiting = self.reminder.set(id, overdue_after);
         loop {
-            self.join()?;
             let began = Instant::now();
             let error = match self.ask_once(id, &query) {
                 Ok(answer) if answer.tombstones > 0 => return Err(NoSuchJob(id).into()),
@@ -299,6 +303,7 @@ impl<'a> Jobs<'a> {
         names.rotate_left(first);
         let sockets = Sockets::new(self.dir, &names);
         let (node, place) = self.join_anywhere(&sockets)?;
+        self.has_joined = true;
         let elsewhere = self.elsewhere.clone();
         let joined = self.node.insert(node.clone()).clone();
         // It leaves a node that is drained or silent, even while it is blocked on its own output.

@@ -30,6 +30,7 @@ crate::tests! {
     saved_output_outlives_the_death_of_a_standby_as_the_arbiter_forgets,
     a_signal_fails_no_write_that_waits_for_a_failover,
     its_commands_work_on_a_drained_machine,
+    a_wait_outlasts_a_crash_of_its_machines_only_node,
     cancel_and_remove_say_that_work_on_a_silent_node_may_go_on,
     and_so_does_a_removal_without_force,
     but_not_of_one_that_was_drained,
@@ -296,6 +297,23 @@ fn remove_twice(removal: &str) {
     rig.0.resume(node);
     ok(&rig, &format!("jobs {removal} {id}"));
     assert!(located(&rig, "sleep").is_empty());
+}
+
+fn a_wait_outlasts_a_crash_of_its_machines_only_node() {
+    let rig = start(6, ArbiterKind::Etcd);
+    let id = start_job(&rig, "trap - TERM; sleep 600");
+    let is_used =
+        |node: &usize| keepers(&rig).contains(node) || located(&rig, "trap")[0].0 == *node;
+    let home = (0..rig.0.size()).find(|it| !is_used(it)).unwrap();
+    ok(&rig, &format!("cordon n{home}"));
+    let (machine, mut wait) = (rig.machine_with_only(home), driftline(&rig, &format!("wait {id}")));
+    let mut wait = crate::rig::Running(wait.env("DRIFTLINE_DIR", machine.path()).spawn().unwrap());
+    eventually("it waits", || rig.look_for(|it| it.command.contains(" wait ")));
+    rig.0.kill(home);
+    sleep(Duration::from_secs(1));
+    rig.0.restart(home).unwrap();
+    ok(&rig, &format!("jobs cancel {id}"));
+    assert_eq!(wait.0.wait().unwrap().code(), Some(143));
 }
 
 fn pause_a_keeper_without_the_arbiter() -> (Rig, String, tempfile::TempDir) {
