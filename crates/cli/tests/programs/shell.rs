@@ -13,13 +13,10 @@ fn stages_have_the_callers_directory_environment_and_stderr() {
     let rig = Rig::new();
     fs::create_dir(rig.path().join("here")).unwrap();
     let mut command = rig.command("run");
-    command.arg("echo $COLOUR ${TMPDIR%-*} | { cat; pwd; echo oh >&2; }");
+    command.arg("echo $COLOUR ${TMPDIR%/*} | { cat; pwd; echo oh >&2; }");
     command.env("COLOUR", "sea green").env_remove("TMPDIR").current_dir(rig.path().join("here"));
     let ended = Job::start(&mut command).finish();
-    assert_eq!(
-        ended.expect(0, &[]),
-        format!("sea green /run/driftline-stage/private-to-stage\n{}/here\n", rig.path().display())
-    );
+    assert_eq!(ended.expect(0, &[]), format!("sea green /run/dl\n{}/here\n", rig.path().display()));
     assert_eq!(ended.stderr, "oh");
 }
 

@@ -58,7 +58,7 @@ fn a_posix_lock_on_a_mapped_file_is_not_dropped() {
 fn a_listing_of_tmpdir_is_not_scrambled() {
     let code = "for name in range(3000): os.mkdir(f'{tmp}/{name}')\n\
                 names = os.scandir(tmp); next(names)";
-    stays(&rig(), code, &["has the directory", "/private-to-stage-", " open"]);
+    stays(&rig(), code, &["has the directory", "/run/dl/", " open"]);
 }
 
 #[test]

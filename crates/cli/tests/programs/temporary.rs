@@ -158,7 +158,7 @@ fn what_is_left_in_a_private_directory_is_kept_whatever_its_mode() {
 
 #[test]
 fn so_it_is_if_the_stage_is_killed_or_leaves_a_daemon() {
-    let (rig, first) = (with_local_tmp(), "echo ${D##*-} >tag; echo one >$D/file");
+    let (rig, first) = (with_local_tmp(), "echo ${D##*/} >tag; echo one >$D/file");
     for script in [
         format!("set -m; hidden '{first}; : >began; sleep 600' & cat began; kill -9 -$!"),
         format!(
@@ -213,12 +213,10 @@ fn that_quota_holds_for_empty_files_too_and_cannot_be_nothing() {
     rig.fails("up --detach --quota-tmp 0B", 2, &["--quota-tmp", "the least is 1MiB"]);
 }
 
-/// Expected to fail: the private directory's path takes 46 of the name's 107 bytes, where `/tmp` takes 4.
 #[test]
-#[should_panic(expected = "path too long")]
-fn a_socket_may_have_as_long_a_name_there_as_in_tmp() {
+fn a_socket_may_have_a_name_of_ninety_bytes_there() {
     let bind =
-        r#"import os, socket; socket.socket(1).bind(os.environ[\"D\"] + \"/\" + 70 * \"s\")"#;
+        r#"import os, socket; socket.socket(1).bind(os.environ[\"D\"] + \"/\" + 90 * \"s\")"#;
     let script = format!(r#"hidden 'D=$D python3 -c "{bind}" && rm $D/s*'"#);
     ends(&with_local_tmp(), &script, 0, &[]);
 }

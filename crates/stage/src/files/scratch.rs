@@ -10,8 +10,9 @@ use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use rustix::process::geteuid;
 
 use crate::files::private_places::PrivatePlaces;
-use crate::protocol::tmpdir::OWN_PREFIX;
+use crate::protocol::tmpdir::{MOUNT_POINT, OWN_PREFIX, USERS_MOUNT_POINT};
 use crate::supervisor::cell::Cell;
+use crate::supervisor::host_name::HostName;
 use crate::supervisor::user::User;
 use crate::{Paths, Plan, Tmpdir};
 
@@ -30,7 +31,12 @@ pub(crate) struct Scratch {
 
 impl Scratch {
     /// `None` if the node may make no namespaces.
-    pub fn mount(cell: &Cell, user: &User, tag: u32, plan: &Plan) -> io::Result<Option<Self>> {
+    pub fn mount(
+        cell: &Cell,
+        user: &User,
+        host: &HostName,
+        plan: &Plan,
+    ) -> io::Result<Option<Self>> {
         if !cell.has_namespaces() {
             let why = "--tmp=own needs namespaces, and this node may not make them";
             return if plan.tmpdir == Tmpdir::AllOwn {
@@ -39,11 +45,14 @@ impl Scratch {
                 Ok(None)
             };
         }
-        let path = PathBuf::from(match geteuid().as_raw() {
-            0 => "/run/driftline-stage".to_owned(),
-            uid => format!("/tmp/driftline-stage-{uid}"),
+        let path = PathBuf::from(match (host.has_short_tmpdir, geteuid().as_raw()) {
+            (true, 0) => MOUNT_POINT.to_owned(),
+            (true, uid) => format!("{USERS_MOUNT_POINT}{uid}"),
+            (false, 0) => "/run/driftline-stage".to_owned(),
+            (false, uid) => format!("/tmp/driftline-stage-{uid}"),
         });
-        let tmpdir = path.join(format!("{OWN_PREFIX}{tag:08x}"));
+        let prefix = if host.has_short_tmpdir { "" } else { OWN_PREFIX };
+        let tmpdir = path.join(format!("{prefix}{:08x}", host.tag));
         let scratch = Self { path, tmpdir, places: PrivatePlaces::default() };
         scratch.furnish(user).map_err(|it| scratch.explain(it))?;
         Ok(Some(scratch))

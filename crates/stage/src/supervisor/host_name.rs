@@ -5,6 +5,7 @@
 
 use std::fmt;
 
+use driftline_codec::{New, Since, Version};
 use serde::{Deserialize, Serialize};
 
 /// With the tag, a name stays within the 63 bytes of a label in the DNS.
@@ -15,12 +16,16 @@ pub(crate) struct HostName {
     /// That of the machine on which the program started.
     machine: String,
     pub tag: u32,
+    /// The tag alone names its `TMPDIR`. A node of the protocol before would not mount that.
+    #[serde(with = "Since::<51>")]
+    pub has_short_tmpdir: bool,
 }
 
 impl HostName {
     pub fn draw() -> Self {
         let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
-        Self { machine, tag: fastrand::u32(..) }
+        let has_short_tmpdir = New::<51>::if_known_to(Version::spoken()).is_some();
+        Self { machine, tag: fastrand::u32(..), has_short_tmpdir }
     }
 }
 

@@ -119,7 +119,7 @@ fn serve(leash: Leash, mut cell: Cell, nodes_proc: NodesProc) -> io::Result<()> 
         let user = User::new(warrant, cell.user_namespace.take())?;
         let sight = Sight::new(&plan, &paths)?;
         sight.iter().try_for_each(|it| it.check_start(&plan))?;
-        let mut scratch = Scratch::mount(&cell, &user, host_name.tag, &plan)?;
+        let mut scratch = Scratch::mount(&cell, &user, &host_name, &plan)?;
         let mask =
             sight.as_ref().map_or(Ok(None), |it| Mask::mount(it, &plan, &mut cell, &user))?;
         scratch.iter_mut().try_for_each(|it| it.cover_places(&user, &plan, &paths))?;
