@@ -1,5 +1,7 @@
 //! Real TCP clients against workers that keep moving.
 
+mod unread;
+
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::process::{Command, Stdio};

@@ -67,6 +67,18 @@ fn a_stage_is_lost_if_one_is_killed_while_its_program_waits_for_the_node() {
 }
 
 #[test]
+fn a_recipe_that_is_lost_so_is_run_again_on_request() {
+    let rig = Rig::new();
+    let recipe = "test -e begun || { : >begun; exec sleep 600; }; echo whole";
+    // A word of the recipe that names a new file would be set aside.
+    rig.write("recipe", recipe);
+    let job = Job::start(&mut rig.command("exec --retries 1 -- sh recipe"));
+    eventually("it runs", || rig.calls("sleep 600").len() == 1);
+    kill_process(supervisors(&rig, "sh recipe")[2], Signal::KILL).unwrap();
+    assert_eq!(job.finish().expect(0, &["its warden has gone", "again"]), "whole\n");
+}
+
+#[test]
 fn a_stage_goes_on_if_they_are_stopped() {
     let rig = Rig::new();
     let mut job = rig.start("", "echo ready; sleep 600");

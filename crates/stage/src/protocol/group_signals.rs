@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Order;
 
+/// A stage's client names the senders, and its node remembers each outside any quota.
+const SENDERS_MAX: usize = 512;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupSignal {
     /// The place in the pipeline of the stage that has sent it. Each signal that comes from outside the line counts as
@@ -64,6 +67,10 @@ impl Received {
         is_news
     }
 
+    pub(crate) fn has_room_for(&self, signal: GroupSignal) -> bool {
+        self.0.len() < SENDERS_MAX || self.0.contains_key(&signal.sender)
+    }
+
     pub(crate) fn next_ordinal(&self, sender: u32) -> u64 {
         self.0.get(&sender).map_or(0, |it| it.ordinal.saturating_add(1))
     }
@@ -82,4 +89,18 @@ pub fn relays<'a>(stages: impl Iterator<Item = (&'a Received, bool)> + Clone) ->
         is_delivered: stages.clone().all(|(received, has_ended)| has_ended || received.has(signal)),
     };
     latest.0.into_values().map(relay).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_new_sender_finds_no_room() {
+        let (mut received, from) =
+            (Received::default(), |sender| GroupSignal { sender, ordinal: 0, signal: 1 });
+        let has_room = |it: &u32| received.has_room_for(from(*it)) && received.note(from(*it));
+        assert_eq!((0..10_000).take_while(has_room).count(), SENDERS_MAX);
+        assert!(received.has_room_for(from(0)));
+    }
 }

@@ -14,6 +14,7 @@ const END: u8 = 1;
 const CUT_SHORT: u8 = 2;
 const DRY: u8 = 3;
 const REPEATABLE: u8 = 4;
+const END_FOR_NOW: u8 = 5;
 
 #[derive(Clone, Copy)]
 pub enum Message<'a> {
@@ -24,6 +25,8 @@ pub enum Message<'a> {
     Dry,
     /// Data that does no harm if it comes twice or late. Its number is ignored.
     Repeatable(&'a [u8]),
+    /// One read is to get no bytes, as after Ctrl-D. It stands for `Reply::Done`, and is new in protocol 51.
+    EndForNow,
 }
 
 /// The lowest number that is still to be sent, or to come.
@@ -42,6 +45,7 @@ impl Sequence {
             Message::CutShort => (&[][..], CUT_SHORT),
             Message::Dry => (&[][..], DRY),
             Message::Repeatable(data) => (data, REPEATABLE),
+            Message::EndForNow => (&[][..], END_FOR_NOW),
         };
         self.0 += 1;
         [data, &(self.0 - 1).to_le_bytes(), &[kind]].concat()
@@ -71,6 +75,7 @@ impl Sequence {
             DATA | REPEATABLE => Ok(Reply::Data { chunks, passed, is_message: true }),
             DRY => Err(CallError::WouldBlock),
             END => Ok(Reply::End),
+            END_FOR_NOW => Ok(Reply::Done),
             _ => Err(CallError::WriterLost),
         })
     }

@@ -334,7 +334,9 @@ impl Warden {
             return Ok(());
         }
         let (all, owner) = (self.nodes_proc.path(""), &self.user.warrant.owner);
-        remote_caches::drop_all(&["/proc/self".into()], all.as_ref(), &self.paths, owner)
+        self.among_strangers(|| {
+            remote_caches::drop_all(&["/proc/self".into()], all.as_ref(), &self.paths, owner)
+        })
     }
 
     pub(crate) fn install_preload(
@@ -481,7 +483,7 @@ impl Warden {
         if !ready.contains(&0) || input.is_none() {
             return Ok(());
         }
-        self.plumbing.end_input();
+        self.plumbing.drop_input();
         self.tell(&FromWarden::InputClosed)
     }
 

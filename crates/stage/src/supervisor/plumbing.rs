@@ -42,7 +42,6 @@ pub(crate) struct Plumbing {
     input_writer: Option<OwnedFd>,
     /// Takes the place of that once the input has ended, since a pipe that nobody has open forgets its bytes.
     input_reader: Option<OwnedFd>,
-    has_dropped_input: bool,
     pub covers: Vec<Cover>,
     /// Of the file systems that are attached nowhere. Each keeps its stream from ending, but to close one waits for
     /// every processor, so that is put off until the program has begun.
@@ -129,25 +128,26 @@ impl Plumbing {
         self.input_writer.as_ref().map(OwnedFd::try_clone).transpose()
     }
 
+    /// Its bytes are kept even if the program has closed it, so that they go along with a move.
     pub fn end_input(&mut self) {
         let Some(writer) = self.input_writer.take().filter(has_bytes) else { return };
-        if is_broken(&writer) {
-            self.has_dropped_input = true;
-        } else {
-            self.input_reader = reopen(&writer, OFlags::RDONLY | OFlags::NONBLOCK).ok();
-        }
+        self.input_reader = reopen(&writer, OFlags::RDONLY | OFlags::NONBLOCK).ok();
+    }
+
+    /// For when the program has exited, and nobody reads the pipe of standard input.
+    pub fn drop_input(&mut self) {
+        self.input_writer = None;
     }
 
     pub fn has_unread_input(&self) -> bool {
-        self.has_dropped_input || self.input_reader.iter().chain(&self.input_writer).any(has_bytes)
+        self.input_reader.iter().chain(&self.input_writer).any(has_bytes)
     }
 
-    /// Whether the pipe of standard input has had bytes that no process can read any more.
+    /// Whether the pipe of standard input has bytes that no process can read any more.
     pub fn is_input_left_unread(&mut self) -> bool {
         let ours = self.input_reader.take();
         let writer = ours.and_then(|it| reopen(&it, OFlags::WRONLY | OFlags::NONBLOCK).ok());
-        self.has_dropped_input
-            || writer.iter().chain(&self.input_writer).any(|it| has_bytes(it) && is_broken(it))
+        writer.iter().chain(&self.input_writer).any(|it| has_bytes(it) && is_broken(it))
     }
 
     /// A copy of what is in each pipe, which stays there in case the move is called off.
