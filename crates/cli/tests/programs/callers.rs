@@ -438,3 +438,65 @@ fn a_write_can_ask_not_to_wait() {
     let line = r#"python3 -c 'import os; os.pwritev(1, [b"one"], -1, os.RWF_NOWAIT)' | cat"#;
     Rig::new().start("", line).finish().expect(0, &[]);
 }
+
+/// Its arguments are the command that runs a line, which it gives to a shell with job control at a terminal.
+const TYPIST: &str = r#"
+import os, pty, sys, time
+pid, terminal = pty.fork()
+if not pid: os.execvp("bash", ["bash", "--norc", "-i"])
+def keys(text): os.write(terminal, text.encode())
+def run(line, rest=""): keys(f"{' '.join(sys.argv[1:])} '{line}' {rest}\n")
+def take(name):
+    while not os.path.exists(name): time.sleep(0.02)
+    print(name, open(name).read()); os.remove(name)
+"#;
+
+fn types(runners: &[&str], script: &str) {
+    let rig = Rig::new();
+    rig.write("typist.py", &format!("{TYPIST}{script}"));
+    assert_as_with_bash(&rig, runners, &["timeout 60 python3 typist.py $R"]);
+}
+
+#[test]
+fn a_line_in_the_background_goes_on_while_commands_are_typed() {
+    let script = r#"
+run(": >up; until rm go 2>/dev/null; do sleep 0.05; done", "&"); take("up")
+keys("sleep 0.5\n: >go; wait $!; echo $? >new; mv new status\n"); take("status")"#;
+    types(&RUNNERS, script);
+}
+
+#[test]
+fn what_is_typed_ahead_is_left_to_the_shell() {
+    types(&STRICT, r#"run(": >up; sleep 0.5"); take("up"); keys(": >typed\n"); take("typed")"#);
+}
+
+#[test]
+fn a_terminal_can_be_read_again_after_ctrl_d() {
+    let script = r#"
+run(": >up; cat >new; echo then >>new; cat >>new; mv new both"); take("up")
+keys("one\n\4two\n\4"); take("both")"#;
+    types(&STRICT, script);
+}
+
+#[test]
+fn a_fifo_that_has_never_had_a_writer_is_an_empty_input() {
+    let rig = Rig::new();
+    let caller = "import os, subprocess, sys
+os.mkfifo('idle'); fifo = os.open('idle', os.O_RDONLY | os.O_NONBLOCK); os.set_blocking(fifo, True)
+subprocess.run([*sys.argv[1:], 'wc -c'], stdin=fifo, timeout=60); os.remove('idle')";
+    rig.write("caller.py", caller);
+    assert_as_with_bash(&rig, &RUNNERS, &["python3 caller.py $R"]);
+}
+
+#[test]
+fn a_directory_on_stdin_fails_no_line_that_does_not_read_it() {
+    assert_as_with_bash(&Rig::new(), &STRICT, &["$R 'sleep 0.2; echo hi' </; echo $?"]);
+}
+
+/// The inner command asks the kernel itself what its output is, and would never call back a write to a regular file.
+#[test]
+fn a_signal_ends_a_blocked_writer_of_a_command_that_is_inside_a_line() {
+    let script = r#"rm -f ended; timeout 60 $R "$R 'timeout 1 cat /dev/zero; : >ended' |
+        { until [ -e ended ]; do sleep 0.1; done; cat >/dev/null; }"; echo $?"#;
+    assert_as_with_bash(&Rig::new(), &STRICT[..1], &[script]);
+}

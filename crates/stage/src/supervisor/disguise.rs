@@ -34,6 +34,20 @@ const STATX: Layout =
 /// Whether nothing else would correct the answer for which this thread waits.
 pub(crate) fn is_needed(thread: Thread) -> bool {
     !preload::reaches(Path::new(&format!("/proc/{}", thread.0))).unwrap_or(true)
+        || makes_its_own_call(thread).unwrap_or(false)
+}
+
+/// As a Rust program does with `rustix`. The library's calls, which must see the truth, are made by it or by the C library.
+fn makes_its_own_call(thread: Thread) -> Option<bool> {
+    let number = |text: &str| u64::from_str_radix(text.trim_start_matches("0x"), 16).ok();
+    let address = number(thread.text("syscall").split_whitespace().last()?)?;
+    let has_it = |area: &&str| {
+        let ends = area.split(' ').next().and_then(|it| it.split_once('-'));
+        ends.is_some_and(|(start, end)| (number(start)..number(end)).contains(&Some(address)))
+    };
+    let areas = thread.text("maps");
+    let file = areas.lines().find(has_it)?.rsplit('/').next()?;
+    Some(![preload::FILE_NAME, "libc.", "libc-", "ld-musl"].iter().any(|it| file.starts_with(it)))
 }
 
 /// Does nothing unless the thread has stopped just after a `stat` of a FUSE stream.

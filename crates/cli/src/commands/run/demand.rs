@@ -1,6 +1,6 @@
 //! An input of the caller's that others may read too, so that bytes are taken from it only while a stage waits for them.
 
-use std::io;
+use std::io::{self, IsTerminal};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -47,8 +47,12 @@ impl Source {
             bell,
             taken: Arc::default(),
         });
-        let nonblocking =
-            if let Self::File(it) = &self { stdio::nonblocking_pipe(it) } else { None };
+        let nonblocking = match &self {
+            Self::File(it) => {
+                stdio::nonblocking_pipe(it).or_else(|| stdio::nonblocking_terminal(it))
+            }
+            Self::Tokens(_) => None,
+        };
         Ok((Demand(shared.clone()), Supply { source: self, nonblocking, shared, answers: 0 }))
     }
 }
@@ -72,7 +76,8 @@ impl Drop for Demand {
 }
 
 impl Supply {
-    /// Waits for the next answer, and returns its size. There is none at the end of the input. `WouldBlock` is an answer too.
+    /// Waits for the next answer, and returns its size. There is none at the end of the input. `WouldBlock` is an answer too,
+    /// and so is `UnexpectedEof`, for Ctrl-D.
     pub fn answer(&mut self, buffer: &mut [u8]) -> io::Result<Option<usize>> {
         loop {
             let Some((want, found)) = self.await_want()? else { return Ok(None) };
@@ -98,6 +103,9 @@ impl Supply {
             Source::Tokens(it) => return io::Write::write(&mut buffer, it.take()?.as_slice()),
         };
         let count = rustix::io::retry_on_intr(|| rustix::io::read(file, &mut *buffer))?;
+        if count == 0 && file.is_terminal() {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
         self.shared.taken.fetch_add(count as u64, Ordering::SeqCst);
         Ok(count)
     }
@@ -108,6 +116,12 @@ impl Supply {
             let Some((answers, want)) = *self.shared.lock() else { return Ok(None) };
             let (file, timeout) = match &self.source {
                 _ if answers < self.answers || want == Want::Nothing => (None, None),
+                Source::File(file)
+                    if matches!(want, Want::Bytes(_) | Want::AtOnce(1..))
+                        && stdio::is_spent_pipe(file) =>
+                {
+                    return Ok(Some((want, PollFlags::HUP)));
+                }
                 Source::File(file) => (Some(file.as_fd()), None),
                 Source::Tokens(it) if it.has_answer() => return Ok(Some((want, PollFlags::IN))),
                 Source::Tokens(it) => (Some(it.reader.as_fd()), Some(LOOK_EVERY)),

@@ -28,6 +28,8 @@ pub mod temporary;
 mod words;
 
 use std::ffi::OsString;
+use std::io::{self, IsTerminal};
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use driftline_client::Direction;
@@ -127,7 +129,14 @@ impl Args {
             line: script,
         };
         let stages = stages.into_iter().map(stage).collect();
-        let stdin = stdin_fifo.map_or(Stdin::ReadAhead, Stdin::Fifo);
+        let stdin = match stdin_fifo {
+            Some(name) => Stdin::Fifo(name),
+            // A read that the line has not asked for would take the shell's input, stop this command, or fail.
+            None if io::stdin().is_terminal() || Path::new("/proc/self/fd/0").is_dir() => {
+                Stdin::OnDemand
+            }
+            None => Stdin::ReadAhead,
+        };
         let (environment, is_recipe) = (Vec::new(), false);
         Pipeline {
             stages,
