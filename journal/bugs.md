@@ -9,8 +9,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A twin's stack began elsewhere than its original's](bug-a-twins-stack-began-elsewhere.md)
 - [A stage was blamed for a stranger's file](bug-a-stage-was-blamed-for-a-strangers-file.md)
 - [A node of a dropped authority is still heard](bug-a-node-of-a-dropped-authority-is-still-heard.md)
-- [Sends succeed after a moved client's shutdowns](bug-sends-succeed-after-a-moved-clients-shutdowns.md)
-- [A move can hide that a worker left bytes unread](bug-a-move-can-hide-a-workers-unread-bytes.md)
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
 - [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
 - [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
@@ -25,7 +23,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A crowd of readers hears of a loss late](bug-a-crowd-of-readers-hears-of-a-loss-late.md)
 - [A loan is read out of order after a cut](bug-a-loan-is-read-out-of-order-after-a-cut.md)
 - [A lock in a private `$TMPDIR` excludes nobody](bug-a-lock-in-a-private-tmpdir-excludes-nobody.md)
-- [A long `$TMPDIR` leaves no room for a socket's name](bug-a-long-tmpdir-leaves-no-room-for-a-socket.md)
 
 ## Partly fixed
 
@@ -634,6 +631,18 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [The quota of temporary files did not hold](bug-the-quota-of-tmp-did-not-hold.md)
 - [The warden acted on a call that had ended](bug-the-warden-acted-on-a-call-that-had-ended.md)
 - [Waiting connects kept their own server from accepting](bug-waiting-connects-kept-their-server-from-accepting.md)
+- [A buffered worker's exit aborted its node](bug-a-buffered-workers-exit-aborted-its-node.md)
+- [A client could name any number of senders](bug-a-client-could-name-any-number-of-senders.md)
+- [A crash without root ended half an answer cleanly](bug-a-crash-without-root-ended-half-an-answer-cleanly.md)
+- [A drain cut a worker's grace short](bug-a-drain-cut-a-workers-grace-short.md)
+- [A FIFO without a writer hung a line](bug-a-fifo-without-a-writer-hung-a-line.md)
+- [A line read its terminal unasked](bug-a-line-read-its-terminal-unasked.md)
+- [A long `$TMPDIR` leaves no room for a socket's name](bug-a-long-tmpdir-leaves-no-room-for-a-socket.md)
+- [A move can hide that a worker left bytes unread](bug-a-move-can-hide-a-workers-unread-bytes.md)
+- [A nested command took its stream for a file](bug-a-nested-command-took-its-stream-for-a-file.md)
+- [A recipe that lost its supervisor was not run again](bug-a-recipe-that-lost-its-supervisor-was-not-run-again.md)
+- [Sends succeed after a moved client's shutdowns](bug-sends-succeed-after-a-moved-clients-shutdowns.md)
+- [`wait` gave up with its own node](bug-wait-gave-up-with-its-own-node.md)
 
 ## No defect
 
