@@ -15,3 +15,8 @@ An independent test of that fix drained the three nodes in turn, and each drain 
 ## Beside it
 
 `leave` of several nodes said that a running node had left, 3 of 3 with four nodes. It reached the others through this machine's node, stopped that one first, and took the broken tunnel for their end. It now stops this machine's nodes last.
+
+## A copy without its command
+
+An independent test found a hole in that fix. A cordoned node hears of an update, and does not get its command. With the register closed, `drain` counted that copy, and called the only two whole ones safe to switch off.
+A copy now stands in for another only if it has the command too, and `service show` lists no other. Test: `services::register::it_counts_no_copy_that_has_missed_an_updates_command`.

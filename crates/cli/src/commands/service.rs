@@ -203,13 +203,14 @@ impl From<&Service> for Shown {
         let mut workers =
             Vec::from_iter(status.workers.into_iter().map(|it| Worker::new(it, editions)));
         workers.sort_by_key(|it| it.number);
+        let command = service.current().map(|it| it.1.command.clone()).max().unwrap_or_default();
         let is_saved = |it: &&(_, driftline_node::control::service::Replica)| {
-            it.1.is_saved && it.1.is_confirmed
+            it.1.is_saved && it.1.is_confirmed && it.1.command == command
         };
         Self {
             name: service.key.name.clone(),
             owner: service.key.owner,
-            command: service.current().map(|it| it.1.command.clone()).max().unwrap_or_default(),
+            command: command.clone(),
             desired: service.desired.workers,
             ready: workers.iter().filter(|it| ["ready", "moving"].contains(&it.state)).count(),
             leader: service.leader().map(|it| it.0.to_owned()),

@@ -297,7 +297,10 @@ pub fn stranded_on(dir: &ClusterDir, nodes: &[String]) -> Result<Vec<(String, Ke
     let is_kept = |copy: &Replica| {
         let mut others =
             all.get(&copy.key).into_iter().flatten().filter(|it| !nodes.contains(&it.0));
-        others.any(|(_, it)| it.has_copy && it.is_saved && it.desired >= copy.desired)
+        // A cordoned node hears of an update, and does not get its command.
+        let is_whole = |it: &Replica| !it.command.is_empty() || copy.command.is_empty();
+        others
+            .any(|(_, it)| it.has_copy && it.is_saved && it.desired >= copy.desired && is_whole(it))
     };
     Ok(theirs.into_iter().filter(|it| !is_kept(&it.1)).map(|(node, it)| (node, it.key)).collect())
 }

@@ -137,6 +137,10 @@ impl Upgrade<'_> {
             ));
         }
         let stays = format!("the cluster goes on with protocol {protocol}");
+        ensure!(
+            !self.dir.is_supervised() || members.iter().all(|it| it.release.protocol == ours),
+            "{stays}, as its arbiter is that of `driftline up`, which only `down` and `up` renew"
+        );
         let others = members.iter().chain(&nodes).filter(|it| it.release.protocol != ours);
         let others = Vec::from_iter(others.map(|it| it.name.as_str()));
         ensure!(

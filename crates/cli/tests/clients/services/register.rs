@@ -21,6 +21,7 @@ crate::tests! {
     and_in_one_whose_disks_all_come_back_from_a_backup,
     even_if_no_node_has_run_since_before_that,
     a_drain_waits_for_the_copies_that_a_closed_register_keeps_from_running,
+    it_counts_no_copy_that_has_missed_an_updates_command,
 }
 
 const NODES: usize = 6;
@@ -317,6 +318,29 @@ fn a_drain_waits_for_the_copies_that_a_closed_register_keeps_from_running() {
     let drained = Machine::of(&story.rig, 0).run("drain n4 n5 --timeout 20s");
     let said = String::from_utf8_lossy(&drained.stderr);
     assert!(!drained.status.success() && said.contains("to save the service `a`"), "{said}");
+}
+
+fn it_counts_no_copy_that_has_missed_an_updates_command() {
+    let rig = start(NODES, ArbiterKind::Etcd);
+    NEAR.iter().for_each(|node| _ = ok(&rig, &format!("cordon n{node}")));
+    let made = Machine::with(&rig, &FAR)
+        .run("serve --name echo -d --listen n3=127.0.0.1:0 --workers 1 -- cat");
+    assert!(made.status.success());
+    settled(&rig, 1, 1);
+    ok(&rig, "cordon n3");
+    ok(&rig, "service update echo -- tac");
+    let story = Story { rig, random: StdRng::seed_from_u64(1), map: Map::new() };
+    story.rig.0.kill_all();
+    story.restart(&[0, 1, 3, 4, 5]);
+    let is_back = |it: &Value| it["state"] == "up";
+    eventually("five nodes", || {
+        let listed = Machine::of(&story.rig, 0).run("nodes --json").stdout;
+        let nodes: Vec<Value> = serde_json::from_slice(&listed).ok()?;
+        (nodes.into_iter().filter(is_back).count() == NODES - 1).then_some(())
+    });
+    let drained = Machine::of(&story.rig, 0).run("drain n4 n5 --timeout 20s");
+    let said = String::from_utf8_lossy(&drained.stderr);
+    assert!(!drained.status.success() && said.contains("to save the service `echo`"), "{said}");
 }
 
 fn copy_tree(from: &Path, to: &Path) {
