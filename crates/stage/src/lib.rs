@@ -8,6 +8,7 @@
 mod files;
 mod fuse_wire;
 mod hosted;
+mod long_lists;
 mod moving;
 mod pipe_buffers;
 mod protocol;

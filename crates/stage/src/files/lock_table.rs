@@ -19,6 +19,7 @@ use rustix::fs::{FlockOperation, Mode, OFlags, flock};
 use rustix::io::Errno;
 use rustix::process::geteuid;
 
+use crate::long_lists::read_whole;
 use crate::moving::mapping::Mapping;
 use crate::supervisor::cell::Cell;
 
@@ -120,9 +121,9 @@ impl LockTable<'_> {
             })
     }
 
-    /// `None` if it cannot be read.
+    /// `None` if it cannot be read whole.
     fn list(&self) -> Option<&str> {
-        self.list.get_or_init(|| fs::read_to_string(self.proc.path("locks")).ok()).as_deref()
+        self.list.get_or_init(|| read_whole(|| File::open(self.proc.path("locks")))).as_deref()
     }
 
     /// Whether the list may have a lock on the file that no other program is seen to hold.

@@ -25,6 +25,7 @@ use super::contacts::is_of_the_library;
 use super::crashes::sockets_of;
 use super::description::Name;
 use super::socket_calls::{network_of, set_number};
+use crate::long_lists::read_whole;
 use crate::supervisor::Warden;
 use crate::supervisor::filter::{Call, Rule, When};
 use crate::supervisor::preload::layout::DATAGRAM_DESCRIPTOR;
@@ -38,6 +39,8 @@ pub(super) const RULES: [Rule; 4] = [
 ];
 /// The kernel refuses a call to a vacant port of its own at once.
 const REFUSAL_PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+/// If sockets come and go too fast for so many, any port may have a server.
+const TABLE_READINGS_MAX: usize = 16;
 /// The C library's, for any program.
 pub(super) const NAME_SERVERS_PORT: u16 = 53;
 /// It asks this server, which gives it a file, and so is none of those that `contacts` overlooks.
@@ -206,19 +209,26 @@ fn is_local(address: SocketAddr) -> bool {
 /// that they have started, and the C library connects to addresses only to sort them.
 fn servers_ports(is_stream: bool, own: &BTreeSet<u64>) -> impl Iterator<Item = u16> {
     let (tables, waits) = if is_stream { (["tcp", "tcp6"], "0A") } else { (["udp", "udp6"], "07") };
-    let rows = move |table: &str| {
-        let file = fs::File::open(format!("/proc/self/net/{table}"));
-        let lines = file
-            .into_iter()
-            .flat_map(|it| BufReader::new(it).lines().skip(1).map_while(Result::ok));
-        let rows = lines.map(|it| Vec::from_iter(it.split_whitespace().map(String::from)));
-        // The listeners come first.
-        rows.take_while(move |it| it.len() > 9 && (!is_stream || it[3] == waits))
-    };
     let is_own = |inode: &str| inode.parse().is_ok_and(|it| own.contains(&it));
-    let others =
-        tables.into_iter().flat_map(rows).filter(move |it| it[3] == waits && !is_own(&it[9]));
-    let ports = others.filter_map(|it| u16::from_str_radix(it[1].rsplit(':').next()?, 16).ok());
+    let others_port = move |line: &str| {
+        let row = Vec::from_iter(line.split_whitespace());
+        (row.len() > 9 && row[3] == waits && !is_own(row[9])).then_some(())?;
+        u16::from_str_radix(row[1].rsplit(':').next()?, 16).ok()
+    };
+    let ports = tables.into_iter().flat_map(move |table| {
+        let open = || fs::File::open(format!("/proc/self/net/{table}"));
+        let Ok(file) = open() else { return Vec::new() };
+        if is_stream {
+            // The listeners come first.
+            let lines = BufReader::new(file).lines().skip(1).map_while(Result::ok);
+            let listeners = lines.take_while(|it| it.split_whitespace().nth(3) == Some(waits));
+            return listeners.filter_map(|it| others_port(&it)).collect();
+        }
+        match (0..TABLE_READINGS_MAX).find_map(|_| read_whole(open)) {
+            Some(list) => list.lines().filter_map(others_port).collect(),
+            None => (1..=u16::MAX).collect(),
+        }
+    });
     ports.filter(move |&port| is_stream || port != NAME_SERVERS_PORT)
 }
 
@@ -261,4 +271,28 @@ pub(super) fn machine() -> io::Result<String> {
 
 pub(super) fn own_network() -> io::Result<u64> {
     UnixDatagram::unbound().map(network_of)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_server_of_datagrams_is_missed_while_other_sockets_close() {
+        let bind = |_| UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let servers = Vec::from_iter((0..200).map(bind));
+        std::thread::scope(|scope| {
+            let looker = scope.spawn(|| {
+                for _ in 0..200 {
+                    let found = BTreeSet::from_iter(servers_ports(false, &BTreeSet::new()));
+                    assert!(
+                        servers.iter().all(|it| found.contains(&it.local_addr().unwrap().port()))
+                    );
+                }
+            });
+            while !looker.is_finished() {
+                drop(bind(0));
+            }
+        });
+    }
 }
