@@ -16,3 +16,6 @@ It bids as before if the winner is dead or off the roster, or no third node can 
 `polling::two_nominees_that_have_outbid_each_other_outlast_a_forgotten_verdict` had relied on this duel to reach its rounds. Each copy is now let out of its cut until it is nominated, and the rest is as it was.
 
 **Cost.** A takeover from a winner that is lost waits one round trip more.
+
+**Tried, and left out.** The same rule for every standby with saved bytes and a reader elsewhere cures `patient::a_sent_write_outlasts_a_cut_of_a_standby_that_has_the_arbiter_back_first`.
+But four of the checks' seeds then had calls refused with `ArbiterUnavailable` for no cause that the checker knows: 4418, 1000001239, 3000000363 and 3000000600.

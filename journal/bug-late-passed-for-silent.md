@@ -74,5 +74,12 @@ It also gave the mesh's scenarios other runs. In one, at a loss of half of all p
 
 **Tests.** `a_shared_pipe_keeps_its_standby_behind_a_round_trip_of_seconds`, `a_shared_pipe_outlives_its_standby_behind_a_round_trip_of_seconds` and `it_does_once_the_nodes_have_had_time_to_answer`. Seeds 40000000018, 48, 98 and 118 pass and are pinned no longer; 48 also needed [another fix](bug-a-cut-off-holder-took-its-stream-back.md).
 
+**On real nodes.** `overload/collapse` ran with and without it, side by side on three cores each, on a machine whose load was 100 to 300. There both collapse, so this shows no harm and rules none out.
+
+| living nodes given up, in each pair of runs | | | | |
+| --- | --: | --: | --: | --: |
+| Without | 1,963 | 809 | 6,085 | 11,026 |
+| With | 4,893 | 26 | 22,435 | 1,238 |
+
 **Still open.** A move to a node with which there have been no dealings is refused until that has answered, so it takes about four tries. That is the shedding, and `a_process_moves_behind_a_queue_that_makes_its_node_unreachable_now_and_then` is still expected to fail.
 Of 200 fresh seeds with a queue and a lasting fault, 27 fail, where 42 did. Most have a wrong MTU, for which the mesh gives no node up behind a queue.
