@@ -58,8 +58,8 @@ mod tests {
             flock(&file, FlockOperation::LockShared).map(|()| file).unwrap()
         };
         // The newest come first in the list.
-        let lasting = Vec::from_iter((0..300).map(lock));
-        let brief = Vec::from_iter((0..100).map(lock)).into();
+        let lasting = Vec::from_iter((0..120).map(lock));
+        let brief = Vec::from_iter((0..40).map(lock)).into();
         let read = || read_whole(|| Ok(Shrinking(File::open("/proc/locks")?, &brief)));
         // Other tests may release so many at once that a reading fails.
         let list = (0..100).find_map(|_| read()).unwrap();

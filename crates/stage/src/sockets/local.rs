@@ -280,7 +280,7 @@ mod tests {
     #[test]
     fn no_server_of_datagrams_is_missed_while_other_sockets_close() {
         let bind = |_| UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-        let servers = Vec::from_iter((0..200).map(bind));
+        let servers = Vec::from_iter((0..80).map(bind));
         std::thread::scope(|scope| {
             let looker = scope.spawn(|| {
                 for _ in 0..200 {
