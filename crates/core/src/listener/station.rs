@@ -31,6 +31,8 @@ pub(super) struct Station {
     /// Nodes on which a connection is believed to wait. Each stays until it
     /// is tried: an accept that cannot wait is over before any desk could answer it.
     leads: VecDeque<Lead>,
+    /// When the desks were last told that an accept waits, or had no need to be.
+    offered: Time,
     /// Processes that wait for the listener to become readable.
     watchers: Vec<ProcessId>,
     /// Processes that wait for a desk to know of it.
@@ -78,6 +80,7 @@ impl Station {
             idle: VecDeque::new(),
             claims: VecMap::default(),
             leads: VecDeque::new(),
+            offered: cx.now,
             watchers: Vec::new(),
             openers: Vec::new(),
         }
@@ -249,6 +252,8 @@ impl Station {
 
     /// Follows up leads and keeps the desks informed. Returns false once the station is not needed.
     pub fn pump(&mut self, cx: &mut Context) -> bool {
+        // Desks tell only idle stations of a connector. One that has a lead for every accept would never hear of another.
+        let is_due_to_offer = !self.idle.is_empty() && cx.now.since(self.offered) >= RETRY;
         while !self.idle.is_empty()
             && let Some(Lead { connector, .. }) =
                 self.leads.remove(self.leads.iter().position(Lead::is_sure).unwrap_or(0))
@@ -270,7 +275,11 @@ impl Station {
         let is_needed = self.shares > 0 || !self.successors.is_empty();
         let present =
             (self.shares > self.forsaken || !self.successors.is_empty()) && !self.nameless;
-        let idle = self.shares > 0 && !(self.idle.is_empty() && self.watchers.is_empty());
+        let idle = self.shares > 0
+            && (is_due_to_offer || !self.idle.is_empty() || !self.watchers.is_empty());
+        if idle {
+            self.offered = cx.now;
+        }
         self.sign_ins.update(cx, present, idle);
         if !present || self.sign_ins.is_known(cx) {
             self.openers.drain(..).for_each(|opener| cx.stir(opener));

@@ -319,3 +319,20 @@ fn a_first_poll_finds_an_old_connection_unless_its_caller_has_gone() {
         }
     }
 }
+
+#[test]
+fn a_node_that_always_has_a_queue_does_not_starve_the_connections_of_another() {
+    let mut s = Scenario::new(4);
+    let worker = s.listen(0, 64);
+    let serve_one = |s: &mut Scenario| {
+        s.start_connect(1);
+        let accept = s.start_accept(worker);
+        s.opened(worker.process, accept);
+        s.run(50 * MS);
+    };
+    (0..8).for_each(|_| _ = s.start_connect(1));
+    (0..10).for_each(|_| serve_one(&mut s));
+    let (_, connect) = s.start_connect(2);
+    (0..16).for_each(|_| serve_one(&mut s));
+    assert!(s.poll(connect).is_some_and(Result::is_ok), "later connections have all gone first");
+}
