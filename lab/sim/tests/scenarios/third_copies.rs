@@ -199,3 +199,27 @@ fn queues_that_are_read_at_once_pay_only_on_a_node_with_a_backlog() {
     assert_eq!(usual, never);
     assert!(beside_backlog.0 < 2 * usual.0 && beside_backlog.1 < 3 * usual.1, "{beside_backlog:?}");
 }
+
+#[test]
+fn its_writers_outlive_the_death_of_the_copy_that_has_just_been_elected() {
+    for delay in [0, MS, 10 * MS, 100 * MS, SECOND, 2 * SECOND] {
+        let mut s = scaled(MACHINES);
+        let readers = backlog(&mut s, Exposure::Write);
+        let taken = [vec![0, s.machine_of(readers[0].process)], s.mirrors()].concat();
+        let away = s.other_than(&taken);
+        let writers =
+            Vec::from_iter((0..STREAMS).map(|it| fifo(&mut s, away, it, Direction::Write)));
+        s.run(SECOND);
+        s.strike(Fault::PowerLoss(0));
+        let heir = |s: &Scenario| (1..MACHINES).find(|&it| !s.node(it).inboxes().is_empty());
+        s.until("a copy takes over", |s| heir(s).is_some());
+        let heir = heir(&s).unwrap();
+        s.run(delay);
+        s.strike(Fault::PowerLoss(heir));
+        s.run(LONG);
+        for (reader, writer) in readers.into_iter().zip(writers) {
+            assert_eq!(s.read(reader, 1 << 20), Ok(WRITE));
+            assert_eq!(s.write(writer, 1), Ok(()), "it died {delay} µs after it took over");
+        }
+    }
+}
