@@ -25,6 +25,9 @@ pub(crate) struct Pool {
     /// Of holders alone.
     held: Tally,
     accounts: BTreeMap<Account, Tally>,
+    /// What users have beyond the most that each could have been given here. A failover brings that, and so do
+    /// writes that a reader awaits. It takes no room from other users' short queues.
+    excess: Tally,
 }
 
 impl Tally {
@@ -37,8 +40,8 @@ impl Tally {
 impl Pool {
     pub fn new(limits: &Limits) -> Self {
         let max = Tally { bytes: limits.shared_bytes, inboxes: limits.shared_streams };
-        let (all, held) = Default::default();
-        Self { max, backlog_percent: limits.backlog_percent, all, held, accounts: BTreeMap::new() }
+        let (all, held, accounts, excess) = Default::default();
+        Self { max, backlog_percent: limits.backlog_percent, all, held, accounts, excess }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -55,8 +58,12 @@ impl Pool {
             self.held.change(before, after);
         }
         if account != Account::UNLIMITED {
+            let most = self.ceiling(122) / 4 * 3;
+            let excess = |it: &Tally| Tally { bytes: it.bytes.saturating_sub(most), inboxes: 0 };
             let tally = self.accounts.entry(account).or_default();
+            let earlier = excess(tally);
             tally.change(before, after);
+            self.excess.change(earlier, excess(tally));
             if tally.inboxes == 0 {
                 self.accounts.remove(&account);
             }
@@ -66,11 +73,11 @@ impl Pool {
     /// Whether an inbox that has `taken` so much may take more `bytes`. Short queues have room that long
     /// ones cannot take.
     pub fn may_take(&self, account: Account, taken: u64, bytes: u64) -> bool {
-        let ceiling = self.ceiling(match taken.saturating_add(bytes) {
-            length if length <= PAGE_BYTES => 105,
-            length if length <= PIPE_BYTES => 103,
-            _ => 97,
-        });
+        let ceiling = match taken.saturating_add(bytes) {
+            length if length <= PAGE_BYTES => self.ceiling(105).saturating_add(self.excess.bytes),
+            length if length <= PIPE_BYTES => self.ceiling(103).saturating_add(self.excess.bytes),
+            _ => self.ceiling(97),
+        };
         bytes <= ceiling.saturating_sub(self.counted_for(account).bytes)
     }
 

@@ -595,3 +595,36 @@ fn the_only_reader_of_more_fifos_than_there_are_places_moves() {
     s.run(SECOND);
     assert_eq!(s.move_to(process, 1), MoveOutcome::Completed);
 }
+
+/// Three machines hold as much of one user's as they may. Two of them fail, and the others get all of it.
+#[test]
+fn a_user_whose_copies_have_passed_the_budget_in_a_failover_holds_up_no_other() {
+    let mut s = limited(
+        4,
+        Limits { shared_bytes: SHARED_BYTES, backlog_percent: u64::MAX, ..Limits::default() },
+    );
+    let open = |s: &mut Scenario, process, name: String| {
+        [Direction::Read, Direction::Write].map(|end| {
+            let call = s.start(process, Request::OpenFifo { name: name.clone(), end });
+            s.opened(process, call)
+        })
+    };
+    for machine in [0, 1, 3] {
+        let greedy = s.spawn_of(Account(1), machine);
+        for number in 0..20 {
+            let [reader, writer] = open(&mut s, greedy, format!("f{machine}-{number}"));
+            s.share(reader, 2);
+            s.start_write(writer, WRITE);
+        }
+    }
+    s.run(SECOND);
+    for machine in [3, 1] {
+        s.strike(Fault::PowerLoss(machine));
+        s.run(LONG);
+    }
+    assert!(s.usage(2).buffered_bytes > SHARED_BYTES * 11 / 10, "{:?}", s.usage(2));
+    let modest = s.spawn_of(Account(2), 2);
+    let [_, writer] = open(&mut s, modest, "modest".into());
+    let write = s.start_write(writer, 100);
+    s.within(PROMISED, write).unwrap();
+}
