@@ -71,6 +71,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [One budget for all that a node sends](one-budget-for-a-node.md)
 - [The room for huge frames](room-for-huge-frames.md)
 - [Rations](rations.md)
+- [Crowds](crowds.md)
 
 ## The network
 

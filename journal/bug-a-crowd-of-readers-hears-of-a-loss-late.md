@@ -1,6 +1,6 @@
 # A crowd of readers hears of a loss late
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the core on real nodes.
 
@@ -11,3 +11,8 @@ Status: open
 **No fix has been tried.** The questions change nothing, and could skip the throttle. The claims cannot, since the first of them ends the stream on both copies. The end would have to go to each node once, for all of its readers, which is a new message.
 
 **Test.** `many_calls::and_so_do_thousands` is expected to fail.
+
+## The fix
+
+No new message was needed. Only the first claim of the end changes anything. While the ledger has had no command since, every further claim has the same answer, so the holder gives that at once and charges nothing, as it now does for the questions.
+That test passes, and [the table of crowds](crowds.md) has the times on real nodes.

@@ -21,3 +21,15 @@ Three take 3.5 s, and each further one 0.3 s, so the wait is still not bounded. 
 
 **Cost.** A healthy borrower that comes just after stalled ones has less time to give its bytes back before later ones are granted.
 That is why halving had been turned down above. So the time is now halved only once: each further borrower gets 1 s. Three take 4 s, and a read behind four or more is still late.
+
+## Why the rest stays
+
+Only its own loan shows that a borrower has stalled, and loans go one at a time so that each can go back. Three ways round that were thought through, and none was built.
+
+| option | why not |
+| --- | --- |
+| After a stall, lend to all waiting borrowers at once | None of those loans but the last could go back, so healthy idle programs would keep bytes from the others. |
+| After a stall, wake the newest waiter first | A healthy borrower's read stands for as long as a stalled one's. |
+| Ask all waiting borrowers at once whether they run | It would work, but needs a new message between nodes, and one that both libraries answer. |
+
+`loans::nor_one_behind_many` is expected to fail.

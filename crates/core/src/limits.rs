@@ -98,6 +98,8 @@ pub(crate) const SPARE_PER_RESERVED_BYTE: u64 = 4;
 pub(crate) const CALLS_MAX: usize = 1 << 16;
 pub(crate) const PARCELS_MAX: usize = 253;
 pub(crate) const NAME_BYTES_MAX: usize = 255;
+/// To look over so many seats costs about as much as the rest of a message does. More are indexed.
+pub(crate) const FEW_SEATS: usize = 256;
 pub(crate) const DESKS: usize = 32;
 /// The most nodes that one warning to a stream's readers names.
 pub(crate) const SUSPECTS_MAX: usize = 32;

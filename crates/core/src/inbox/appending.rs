@@ -5,7 +5,7 @@ use std::mem::take;
 use super::holder::Holder;
 use super::replication::{Owed, Sequel};
 use crate::context::{Context, Event, KeptOut};
-use crate::id::{NodeId, ReferenceId};
+use crate::id::ReferenceId;
 use crate::ledger::{Command, Seat, Writing};
 use crate::limits::{SPARE_PER_RESERVED_BYTE, WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use crate::marks::Mark;
@@ -20,7 +20,7 @@ const BEYOND_ANY_BUDGET: u64 = 1 << 62;
 /// takes it, and none at twice the quota.
 const BEYOND_THE_QUOTA: u64 = 1 << 61;
 
-fn bytes_of(size: u64) -> u64 {
+pub(super) fn bytes_of(size: u64) -> u64 {
     size % BEYOND_THE_QUOTA
 }
 
@@ -246,27 +246,6 @@ impl Holder {
             && cx.budget.may_pass_through(self.ledger.account, cost)
     }
 
-    /// Returns whether `body` is one of the questions that a blocked writer repeats. Those change nothing, so they
-    /// need not wait their turn. Enough such writers would otherwise ask faster than the turns come.
-    pub(super) fn answer_blocked_writer(
-        &self,
-        cx: &mut Context,
-        node: NodeId,
-        from: Party,
-        body: &ToInbox,
-    ) -> bool {
-        let is_current = |seat: &Seat| seat.epoch == from.epoch && seat.is_attached_at(node);
-        let is_current = self.ledger.seats.get(from.reference).is_some_and(is_current);
-        match *body {
-            ToInbox::ShutOut { bytes, allowance } if is_current => {
-                self.on_shut_out(cx, from.reference, bytes, allowance)
-            }
-            ToInbox::Knock { bytes } if is_current => self.on_knock(cx, from.reference, bytes),
-            _ => return false,
-        }
-        true
-    }
-
     pub(super) fn on_knock(&self, cx: &mut Context, writer: ReferenceId, bytes: u64) {
         let cost = bytes.saturating_add(WRITE_OVERHEAD_BYTES);
         if self.passes_through(cx, cost) && self.can_relieve(cx, cost) {
@@ -308,7 +287,7 @@ impl Holder {
             && !self.turned_down.is_empty()
             && self.has_reader_here(cx)
             && !self.state.is_stalled();
-        let has_room = cx.budget.may_append(account, cost, true);
+        let has_room = cx.budget.may_append(account, cost, !self.ledger.has_set_aside());
         if is_awaited && (allowance.is_some() || !has_room) {
             let writer = Party { reference: writer, epoch };
             let write = KeptOut { inbox: self.id, account, writer, node, bytes, allowance };

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::ops::Deref;
 
+use super::absent::Parked;
 use super::absentees::Absentees;
 use super::footprint::Footprint;
 use super::holder::Holder;
@@ -104,6 +105,17 @@ impl Holders {
         before.change_to(cx, Footprint::of(holder));
         holder.call_turns(cx);
         self.changed.entry(id).or_default();
+    }
+
+    /// See `Holder::answer_at_once`. Only the first answer that waits for the standbys needs a flush, to feed them.
+    pub fn answer_at_once(&mut self, cx: &mut Context, id: InboxId, message: &Parked) -> bool {
+        let Some(holder) = self.holders.get_mut(&id) else { return false };
+        let held_answers = holder.replication.holds_answers();
+        let is_answered = holder.answer_at_once(cx, message.node, message.from, &message.body);
+        if holder.replication.holds_answers() && !held_answers {
+            self.changed.entry(id).or_default();
+        }
+        is_answered
     }
 
     /// See `Holder::expect_to_be_left`. A move says this on every tick, so by itself it counts as no change.

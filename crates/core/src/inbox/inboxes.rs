@@ -179,7 +179,12 @@ impl Inboxes {
     pub fn flush(&mut self, cx: &mut Context) {
         let mut changed = self.holders.take_changed();
         for (id, poll) in changed.drain(..) {
+            let payer = self.throttle.unflushed.remove(&id);
+            payer.inspect(|_| _ = self.take_work(id));
             let fate = self.holders.flush(cx, id, poll, &mut self.outlived);
+            if let Some(account) = payer {
+                self.throttle.charge(cx, account, self.take_work(id), 0);
+            }
             self.meet(cx, id, fate);
         }
         self.holders.recycle(changed);

@@ -3,7 +3,7 @@
 
 use std::mem::take;
 
-use super::holder::{Holder, Recall};
+use super::holder::{Holder, Recall, is_in_reach};
 use crate::context::Context;
 use crate::id::ReferenceId;
 use crate::ledger::{Command, Seat};
@@ -68,10 +68,11 @@ impl Holder {
         let borrows = |it| self.borrowers.binary_search(&it).is_ok();
         self.turned_down.put_last(borrows);
         self.overdue = self.turned_down.waiting().filter(|&it| !borrows(it)).collect();
+        self.overdue.sort_unstable();
     }
 
-    pub(super) fn has_overdue_readers(&mut self) -> bool {
-        self.overdue.retain(|&it| self.turned_down.has(it));
+    pub(super) fn has_overdue_readers(&mut self, cx: &Context) -> bool {
+        self.overdue.retain(|&it| self.turned_down.has(it) && is_in_reach(cx, &self.ledger, it));
         !self.overdue.is_empty()
     }
 

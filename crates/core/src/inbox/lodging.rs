@@ -75,7 +75,7 @@ impl Inboxes {
 impl Holder {
     /// The readers of a pinned ledger that lie in messages.
     pub(super) fn lodgers(&self) -> impl Iterator<Item = Party> {
-        let seats = self.ledger.has_readers_at_home().then(|| self.ledger.seats.iter());
+        let seats = self.ledger.has_readers_at_home().then(|| self.ledger.seats.of_reading_end());
         let lodgers = seats.into_iter().flatten().filter(|(_, seat)| seat.is_carried_reader());
         lodgers.map(|(reference, seat)| Party { reference, epoch: seat.epoch })
     }

@@ -87,9 +87,13 @@ impl Holder {
         self.replication.standbys().map(|it| it.node).find(|&node| cx.peers.is_unreachable(node))
     }
 
-    pub(super) fn has_untold_loss(&self) -> bool {
+    pub(super) fn has_notices_due(&self) -> bool {
         self.owes_losses()
             || self.replication.sequels().any(|it| matches!(it, Sequel::Vanished { .. }))
+    }
+
+    fn has_untold_loss(&self) -> bool {
+        self.has_notices_due()
             || self.replication.standbys().any(|it| matches!(it.health, Health::Lost(_)))
             || !self.spared().is_empty()
     }

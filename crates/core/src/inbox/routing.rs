@@ -8,6 +8,7 @@ use crate::budget::Account;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
 use crate::ledger::Ledger;
+use crate::limits::FEW_SEATS;
 use crate::marks::Mark;
 use crate::stream::{Address, Party};
 use crate::wire::*;
@@ -26,9 +27,6 @@ impl Inboxes {
         body: ToInbox,
     ) {
         let payer = self.crowd(cx, inbox).map(|(account, _)| account);
-        if payer.is_some() && self.holders[&inbox].answer_blocked_writer(cx, node, from, &body) {
-            return;
-        }
         let message = Parked {
             node,
             from,
@@ -38,6 +36,9 @@ impl Inboxes {
             serial: None,
             shed_bytes: 0,
         };
+        if payer.is_some() && self.holders.answer_at_once(cx, inbox, &message) {
+            return;
+        }
         let seats = self.holders.get(&inbox).map(|holder| &holder.ledger.seats);
         let has_seat = seats.is_some_and(|seats| seats.get(from.reference).is_some());
         if let Some(message) = self.throttle.admit(cx, inbox, payer, has_seat, message) {
@@ -56,13 +57,26 @@ impl Inboxes {
         let Some((account, seats)) = self.crowd(cx, inbox).filter(|_| message.node != cx.id) else {
             return self.route(cx, inbox, message);
         };
+        // It may have come before the reader that was first given the end had its turn.
+        if self.holders.answer_at_once(cx, inbox, &message) {
+            return;
+        }
+        self.take_work(inbox);
         let holder = &self.holders[&inbox];
-        let (losses, had_news) = (holder.ledger.losses(), holder.has_untold_loss());
+        let (losses, had_news) = (holder.ledger.losses(), holder.has_notices_due());
         self.route(cx, inbox, message);
         // Later losses go into the same notices.
         let told = self.holders.get(&inbox).filter(|it| !had_news && it.ledger.losses() != losses);
         let notices = told.map_or(0, |it| it.ledger.readers().count());
-        self.throttle.charge(cx, account, seats, notices);
+        let work = seats.min(FEW_SEATS) as u64 + self.take_work(inbox);
+        self.throttle.charge(cx, account, work, notices);
+        self.throttle.unflushed.insert(inbox, account);
+        self.holders.mark_changed(inbox, false);
+    }
+
+    /// See `Holder::take_work`. What is taken before a step is not the senders' to pay for.
+    pub(super) fn take_work(&self, inbox: InboxId) -> u64 {
+        self.holders.get(&inbox).map_or(0, |it| it.take_work())
     }
 
     /// Hands a reference's frame to the holder, keeps it until there is one, or says where to go.

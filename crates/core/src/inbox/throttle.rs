@@ -1,11 +1,10 @@
 //! Limits how much of the node's time each account's crowded inboxes take.
 //!
-//! An inbox looks over all its seats for nearly every message, and may tell them all of it. A user can
-//! give one inbox as many seats as their quotas on all nodes allow, so the work would grow with the
-//! square of that. Messages for crowded inboxes therefore wait, in order, once their account has had
-//! its share of a tick. To the protocol that is a slow link. Those of this node's own references never
-//! wait: the protocol counts on that, and one node's quota bounds them. Nor do the questions that a blocked
-//! writer repeats, which take no look at the other seats.
+//! Some messages have an inbox look over all its seats, and it may tell them all of one. A user can
+//! give one inbox as many seats as their quotas on all nodes allow, so the work could grow with the
+//! square of that. Messages for crowded inboxes are therefore charged what they have cost, and wait, in order, once their
+//! account has had its share of a tick. To the protocol that is a slow link. Those of this node's own references never
+//! wait: the protocol counts on that, and one node's quota bounds them. Nor do those that `crowds` answers at once.
 //!
 //! Writes that wait count against the account. Past an inbox's worth they lose their bytes, and are
 //! declined in their turn, so that their writers send them again when there is room.
@@ -36,6 +35,8 @@ pub(super) struct Throttle {
     accounts: BTreeMap<Account, Share>,
     /// For each inbox with messages that wait, the account at which they do, and how many.
     delayed: BTreeMap<InboxId, (Account, usize)>,
+    /// The inboxes whose next flush is charged too.
+    pub unflushed: BTreeMap<InboxId, Account>,
 }
 
 struct Share {
@@ -119,10 +120,10 @@ impl Throttle {
         own
     }
 
-    pub fn charge(&mut self, cx: &Context, account: Account, seats: usize, notices: usize) {
+    pub fn charge(&mut self, cx: &Context, account: Account, work: u64, notices: usize) {
         let now = cx.now;
         let share = self.accounts.entry(account).or_insert_with(|| Share::new(now));
-        let work = seats as u64 + notices as u64 * WORK_OF_A_NOTICE;
+        let work = work + notices as u64 * WORK_OF_A_NOTICE;
         share.paid_at =
             share.paid_at.max(now) + FAST_TICK.mul_f64(work as f64 / cx.limits.crowd_work as f64);
     }

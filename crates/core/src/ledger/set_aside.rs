@@ -92,6 +92,14 @@ impl Ledger {
         self.set_aside().filter(|it| it.claim.is_some()).map(|it| &it.grant)
     }
 
+    /// What is set aside and no reader will claim, so that only `Recover` or the stream's end frees it.
+    pub fn abandoned_bytes(&self) -> u64 {
+        let has_left = |reader| self.seats.get(reader).is_none();
+        let abandoned =
+            self.set_aside().filter(|it| it.claim.is_none() && it.borrower.is_none_or(has_left));
+        abandoned.map(|it| it.grant.len() as u64).sum()
+    }
+
     /// Whether a retracted grant could not rejoin the queue, and waits for this reader or its neighbours.
     pub fn has_kept_for(&self, reader: ReferenceId) -> bool {
         self.first_kept_for(reader).is_some()

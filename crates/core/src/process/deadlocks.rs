@@ -4,7 +4,7 @@
 //! that only such writes, or blocked processes, can feed. What it has not read is *stuck*. Only if stuck bytes
 //! alone keep a write out is its writer told. A reader that is busy with anything else may yet read on, so it
 //! causes no error, however long it takes. So may another thread of a blocked process, so only the streams that the
-//! waiting thread itself reads are stuck.
+//! waiting thread itself reads are stuck. So is what dead sharers have left set aside, which no read will take.
 
 use driftline_locality::Table;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +20,7 @@ use crate::process_record::{Process, Task};
 use crate::reference::Reference;
 use crate::time::Time;
 use crate::timing::SWEEP;
+use crate::view::Place;
 use crate::wire::ToReference;
 
 /// A search stops after so many steps along the waits, and after so many narrowings of the writes.
@@ -159,6 +160,15 @@ impl Stuck {
             ends.filter(|it| it.direction() == Direction::Read).map(|it| it.tether.inbox).collect();
         let is_blocked = |id| is_blocked(processes, endpoints, blocked, id);
         let mut stuck = Self::default();
+        for (_, ledger, _) in
+            inboxes.ledgers().filter(|it| it.2 == Place::Inbox && it.1.has_set_aside())
+        {
+            let (here, bytes) = (
+                stuck.quotas.entry((cx.id, ledger.account)).or_default(),
+                ledger.abandoned_bytes(),
+            );
+            (here.bytes, here.queued_bytes) = (here.bytes + bytes, here.queued_bytes + bytes);
+        }
         for ledger in inputs.into_iter().filter_map(|it| inboxes.unread(cx.now, it)) {
             if ledger.seats.iter().all(|(id, seat)| seat.reading().is_none() || is_blocked(id)) {
                 stuck.count(cx, endpoints, ledger);

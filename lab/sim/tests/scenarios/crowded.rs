@@ -278,3 +278,37 @@ fn a_standby_asks_after_a_reader_again_only_once_its_node_has_read_the_last_ques
     assert_eq!(s.read(far, 8), Ok(8));
     s.finish();
 }
+
+/// How long so many writers take to be made, to have their blocked writes read, and to be reported lost.
+fn times_of_a_crowd(count: usize) -> [Micros; 3] {
+    let mut s = with_a_small_share();
+    let process = s.spawn_of(USER, 0);
+    let (writer, reader) = pipe_in(&mut s, process);
+    let (_survivor, crowd) = (s.share(writer, 1), s.hand_over(writer, 2));
+    let began = s.now();
+    let writers = duplicates(&mut s, crowd, count);
+    let making = s.now() - began;
+
+    let bytes = 4 << 10;
+    writers.into_iter().for_each(|it| _ = s.start_write(End { descriptor: it, ..crowd }, bytes));
+    s.run(2 * LONG);
+    let (mut left, began) = (count * bytes, s.now());
+    while left > 0 {
+        left -= s.read(reader, 1 << 20).unwrap();
+    }
+    let reading = s.now() - began;
+
+    let began = s.now();
+    s.strike(Fault::Kill(crowd.process));
+    while writers_lost(&mut s, reader) <= count {
+        s.run(10 * MS);
+    }
+    [making, reading, s.now() - began]
+}
+
+/// Work that grew with the square would take four times as long.
+#[test]
+fn twice_the_writers_take_less_than_three_times_as_long() {
+    let [some, many] = [800, 1600].map(times_of_a_crowd);
+    assert!(some.iter().zip(many).all(|(some, many)| many < 3 * some), "{some:?} µs, and {many:?}");
+}

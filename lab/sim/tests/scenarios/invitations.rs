@@ -107,3 +107,57 @@ fn nor_do_readers() {
     s.write(pipe.writer, 8).unwrap();
     s.within(PROMPT, read).unwrap();
 }
+
+/// The busy readers' bytes leave room for a small write to a reader that waits, and none for a large one.
+#[test]
+fn a_large_write_that_has_timed_out_holds_up_no_small_one() {
+    const LARGE: usize = 4 << 20;
+    for is_its_writers in [true, false] {
+        let mut s = Scenario::new(4);
+        s.set_quota(0, Quota { bytes: 64 << 20, references: 8192 });
+        let pipe = |s: &mut Scenario, on| {
+            let process = s.spawn_of(Account(1), 0);
+            let Ok(Reply::Pair(reader, writer)) = s.call(process, Request::Pipe) else { panic!() };
+            let [reader, writer] =
+                [reader, writer].map(|it| End { process, descriptor: it.descriptor });
+            (s.hand_over(writer, on), reader)
+        };
+        for number in 0..14 {
+            let (writer, reader) = pipe(&mut s, 1 + number % 2);
+            s.start_read(reader, 1000);
+            s.write(writer, LARGE).unwrap();
+        }
+        let (large, reader) = pipe(&mut s, 3);
+        let small = if is_its_writers { large } else { s.share(large, 3) };
+        let read = s.start_read(reader, 1000);
+        let request = s.write_request(large, LARGE);
+        let write = s.start_timed(large.process, request, Some(SECOND / 2));
+        assert_eq!(s.result(write), Err(CallError::TimedOut));
+        let wait =
+            s.start(small.process, Request::Wait(vec![(small.descriptor, Interest::Writable)]));
+        s.within(PROMPT, wait).unwrap();
+        s.start_write(small, 5);
+        assert_eq!(bytes(s.within(PROMPT, read)), 5);
+    }
+}
+
+#[test]
+fn a_writer_that_has_ceased_to_wait_for_a_fifos_reader_is_missed_when_it_is_killed() {
+    for (timeout, writes) in [(0, false), (0, true), (PROMPT, false), (PROMPT, true)] {
+        let mut s = Scenario::new(3);
+        let mut open = |on, end| s.open(on, Request::OpenFifo { name: "log".into(), end });
+        let [healthy, doomed] = [0, 1].map(|on| open(on, Direction::Write));
+        let request = s.write_request(doomed, 0);
+        let probe = s.start_timed(doomed.process, request, Some(timeout));
+        s.result(probe).unwrap_err();
+        if writes {
+            s.start_write(doomed, 8);
+        }
+        s.run(PROMPT);
+        s.strike(Fault::Kill(doomed.process));
+        s.run(PROMPT);
+        let reader = s.open(2, Request::OpenFifo { name: "log".into(), end: Direction::Read });
+        s.close(healthy).unwrap();
+        assert_eq!(s.read(reader, 8), Err(CallError::WriterLost));
+    }
+}

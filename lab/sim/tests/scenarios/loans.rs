@@ -208,25 +208,54 @@ fn a_borrower_that_was_given_up_learns_that_its_bytes_are_still_its_own() {
 
 #[test]
 fn a_read_does_not_wait_for_each_of_several_stalled_borrowers() {
-    read_behind_stalled_borrowers(|from| Request::Read { from, max: 8 });
+    read_behind_stalled_borrowers(3, |from| Request::Read { from, max: 8 });
 }
 
 #[test]
 fn nor_does_another_borrower() {
-    read_behind_stalled_borrowers(|from| Request::Borrow { from, max: 8 });
+    read_behind_stalled_borrowers(3, |from| Request::Borrow { from, max: 8 });
 }
 
-fn read_behind_stalled_borrowers(read: impl Fn(Descriptor) -> Request) {
+/// An open defect, asserted to fail. Only its own loan shows that a borrower has stalled.
+#[test]
+#[should_panic(expected = "one borrower after another")]
+fn nor_one_behind_many() {
+    read_behind_stalled_borrowers(8, |from| Request::Borrow { from, max: 8 });
+}
+
+/// The reader that does not borrow is to go first once the loan is passed over, but its node is silent.
+#[test]
+fn a_borrower_does_not_wait_for_a_silent_reader_that_is_overdue() {
+    for on in [2, 0] {
+        let mut s = limited(4, Limits { give_up: Limits::GIVE_UP_MAX, ..Limits::default() });
+        let (writer, reader) = s.pipe(0, 0);
+        let stalled = s.share(reader, 0);
+        let away = s.other_than(&[[0, 2].as_slice(), &s.mirrors()].concat());
+        let [plain, borrower] = [away, on].map(|on| s.share(reader, on));
+        s.write(writer, 8).unwrap();
+        s.call(stalled.process, Request::Borrow { from: stalled.descriptor, max: 8 }).unwrap();
+        s.write(writer, 8).unwrap();
+        s.start_read(plain, 8);
+        let read = s.start(borrower.process, Request::Borrow { from: borrower.descriptor, max: 8 });
+        s.run(10 * MS);
+        s.strike(Fault::Pause(away));
+        let claims = s.delivered(frames("claim"));
+        assert_eq!(bytes(s.within(PROMISED, read)), 8);
+        assert!(s.delivered(frames("claim")) <= claims + 2, "it was woken in vain");
+    }
+}
+
+fn read_behind_stalled_borrowers(stalled: usize, read: impl Fn(Descriptor) -> Request) {
     let mut s = Scenario::new(3);
     let (writer, reader) = s.pipe(1, 0);
-    for _ in 0..3 {
+    for _ in 0..stalled {
         let End { process, descriptor } = s.share(reader, 0);
         s.start(process, Request::Borrow { from: descriptor, max: 8 });
         s.run(PROMPT);
     }
     let read = s.start(reader.process, read(reader.descriptor));
     s.run(PROMPT);
-    for _ in 0..4 {
+    for _ in 0..=stalled {
         s.write(writer, 8).unwrap();
     }
     s.run(PROMISED);

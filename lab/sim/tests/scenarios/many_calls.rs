@@ -99,9 +99,8 @@ fn hundreds_of_readers_hear_of_a_loss_in_time() {
     a_crowd_loses_its_writer(Limits::default().crowd_work);
 }
 
-/// An open defect, asserted to fail. The throttle charges by the square, so these stand for 8,000 readers.
+/// With a hundredth of the share, these stand for at least 8,000 readers.
 #[test]
-#[should_panic(expected = "hear of the loss late")]
 fn and_so_do_thousands() {
     a_crowd_loses_its_writer(Limits::default().crowd_work / 100);
 }

@@ -151,3 +151,29 @@ fn threads_that_pause_before_their_first_read_cause_no_error() {
     let (mut s, (writer, ..)) = merge(0, 1);
     assert_eq!(insist(&mut s, writer, 2 * PROMISED), None);
 }
+
+#[test]
+fn a_small_write_is_refused_while_what_killed_borrowers_have_left_fills_the_quota() {
+    let mut s = Scenario::new(3);
+    s.set_quota(0, SCALED);
+    let (writer, reader) = pipe_of(&mut s, GREEDY, 0, 0);
+    let writer = s.hand_over(writer, 1);
+    for size in [LARGE, LARGE / 8, LARGE / 64, 100] {
+        loop {
+            let End { process, descriptor } = s.share(reader, 2);
+            s.start(process, Request::Borrow { from: descriptor, max: size as u32 });
+            let write = s.start_write(writer, size);
+            let outcome = s.within(DUE, write);
+            s.run(PROMPT);
+            s.strike(Fault::Kill(process));
+            if let Err(error) = outcome {
+                assert_eq!(error, OVER_QUOTA);
+                break;
+            }
+        }
+    }
+    let recovery = s.call(reader.process, Request::Recover(reader.descriptor));
+    assert!(matches!(recovery, Ok(Reply::SetAside { .. })));
+    s.start_read(reader, 100);
+    s.write(writer, 100).unwrap();
+}
