@@ -10,8 +10,6 @@ use crate::failure::Failure;
 pub const PINNED: &[(u64, &str)] = &[
     // A straggler's search is about to end when the drained node that it last asked stops, so its moves are refused.
     (7_109, "was refused with PeerUnreachable"),
-    // A cut of large packets gives way to a pause, and the loss comes 0.1 s late.
-    (3_000_000_943, "but its write from 2.635497 to 6.394082 was still waiting"),
     // An old trail leads a straggler to a former holder that has crashed since, so its move is refused.
     (21_000_000_165, "was refused with PeerUnreachable"),
     // With a tenth of all packets lost and two of five nodes dead, a move's two nodes stay out of step on a detour.
