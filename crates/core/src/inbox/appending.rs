@@ -2,7 +2,7 @@
 
 use std::mem::take;
 
-use super::holder::Holder;
+use super::holder::{Holder, is_in_reach};
 use super::replication::{Owed, Sequel};
 use crate::context::{Context, Event, KeptOut};
 use crate::id::ReferenceId;
@@ -20,7 +20,7 @@ const BEYOND_ANY_BUDGET: u64 = 1 << 62;
 /// takes it, and none at twice the quota.
 const BEYOND_THE_QUOTA: u64 = 1 << 61;
 
-pub(super) fn bytes_of(size: u64) -> u64 {
+fn bytes_of(size: u64) -> u64 {
     size % BEYOND_THE_QUOTA
 }
 
@@ -187,6 +187,22 @@ impl Holder {
         self.replication.feed(cx, self.id, self.address, false);
         let party = Party { reference: writer, epoch };
         self.replication.answer(cx, self.id, node, party, ToReference::Gone);
+    }
+
+    /// Returns whether there is room for that writer. One whose write is too large for the node's memory keeps its
+    /// place, but a reader that waits at an empty inbox does not wait for it.
+    pub(super) fn put_next_writer_first(&mut self, cx: &Context) -> bool {
+        let is_in_reach = |it| is_in_reach(cx, &self.ledger, it);
+        let Some(size) = self.declined.put_first(is_in_reach) else { return false };
+        if self.has_room(cx, size) {
+            return true;
+        }
+        if self.ledger.queued() > 0 || self.declined.has_called() || self.turned_down.is_empty() {
+            return false;
+        }
+        let fits =
+            |it, its| bytes_of(its) < bytes_of(size) && is_in_reach(it) && self.has_room(cx, its);
+        self.declined.find(fits).map(|at| self.declined.bring_forward(at)).is_some()
     }
 
     pub(super) fn has_room(&self, cx: &Context, size: u64) -> bool {
