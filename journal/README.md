@@ -7,6 +7,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 
 - [The targets of the work on limits, beside the results](limits-targets.md)
 - [The targets of the growth after c7121f03, beside the results](growth-targets.md)
+- [The peak through faults, on 32 machines](the-peak-through-faults-on-32-machines.md)
 - [The figures up to c7121f03](the-figures-up-to-c7121f03.md)
 - [The baseline](baseline.md)
 - [What became of the bugs of 9078b33a](fixes-since-9078b33a.md)

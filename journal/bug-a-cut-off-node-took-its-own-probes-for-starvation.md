@@ -28,4 +28,4 @@ The second case was then run at 15 costs from 7 to 120 ms. Four gave a living no
 
 **Cost.** One probe for each missed peer, from a node that stops being uninformed.
 
-**Still open.** At 10 ms a datagram a living node is still given up, at the same instant as before. That was not traced.
+**Still open.** At 10 ms a datagram a living node is still given up, at the same instant as before. That was not traced. Test: `nor_is_anybody_lost_if_they_are_only_a_little_slow`.

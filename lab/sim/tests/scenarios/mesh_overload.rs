@@ -350,12 +350,23 @@ fn so_does_one_whose_last_probes_take_it_a_while_to_send() {
 /// Witnesses that cannot keep up are believed again in the end, and the peers that they miss have gone unasked.
 #[test]
 fn a_node_asks_its_peers_before_it_believes_slow_witnesses_again() {
+    slow_all_heartbeat_threads(30 * MS);
+}
+
+/// An open defect, asserted to fail.
+#[test]
+#[should_panic(expected = "a living node was given up")]
+fn nor_is_anybody_lost_if_they_are_only_a_little_slow() {
+    slow_all_heartbeat_threads(10 * MS);
+}
+
+fn slow_all_heartbeat_threads(cost: Micros) {
     let mut m = cluster(200);
     for (machine, step) in m.machines().flat_map(|it| (1..30).map(move |step| (it, step))) {
         m.watch(machine, (machine + step) % 200).unwrap();
     }
     run(&mut m, 3 * SECOND);
-    m.machines().for_each(|it| m.slow_sending(it, 30 * MS));
+    m.machines().for_each(|it| m.slow_sending(it, cost));
     run(&mut m, 30 * SECOND);
     assert_no_loss(&m);
 }
