@@ -81,5 +81,7 @@ It also gave the mesh's scenarios other runs. In one, at a loss of half of all p
 | Without | 1,963 | 809 | 6,085 | 11,026 |
 | With | 4,893 | 26 | 22,435 | 1,238 |
 
+Eight more ran side by side on an otherwise quiet machine. Without it 938, 4,180 and 24 living nodes were given up, and with it and the other changes of 0a7d6462, 530, 35 and 17. Two runs of 5f87f94b gave up 761 and none. So it stays.
+
 **Still open.** A move to a node with which there have been no dealings is refused until that has answered, so it takes about four tries. That is the shedding, and `a_process_moves_behind_a_queue_that_makes_its_node_unreachable_now_and_then` is still expected to fail.
 Of 200 fresh seeds with a queue and a lasting fault, 27 fail, where 42 did. Most have a wrong MTU, for which the mesh gives no node up behind a queue.

@@ -22,6 +22,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [The test of a program that holds its pipe's lock failed once](bug-the-test-of-a-pipes-lock-failed-once.md)
 - [A crowd of readers hears of a loss late](bug-a-crowd-of-readers-hears-of-a-loss-late.md)
 - [A loan is read out of order after a cut](bug-a-loan-is-read-out-of-order-after-a-cut.md)
+- [A FIFO's name was freed behind a silent standby](bug-a-fifos-name-was-freed-behind-a-silent-standby.md)
 - [A lock in a private `$TMPDIR` excludes nobody](bug-a-lock-in-a-private-tmpdir-excludes-nobody.md)
 
 ## Partly fixed

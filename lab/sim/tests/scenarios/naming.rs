@@ -690,3 +690,24 @@ fn a_fifo_ends_though_its_writer_closed_long_before_its_reader_opened() {
     s.run(PROMISED);
     assert!(s.poll(read).is_some(), "the reader gets no end");
 }
+
+/// An open defect, asserted to fail. The standby has yet to be counted as a keeper, misses the ending, and takes over.
+#[test]
+#[should_panic(expected = "`jobs` was given to")]
+fn a_fifo_keeps_its_name_while_a_silent_standby_may_undo_its_ending() {
+    let mut s = Scenario::new(3);
+    let outages = [1, 2].map(|machine| s.strike(Fault::ArbiterCut(machine)));
+    let writer = s.open(0, fifo(Direction::Write));
+    s.run(SECOND);
+    s.strike(isolation(0, 3));
+    s.run(SECOND);
+    s.strike(Fault::Kill(writer.process));
+    // The first of these ends the old FIFO, and the second makes a new one.
+    let next = s.spawn(0);
+    s.start(next, fifo(Direction::Write));
+    s.run(PROMPT / 2);
+    s.open(0, fifo(Direction::Write));
+    outages.into_iter().for_each(|outage| s.heal(outage));
+    s.stop_on(Mark::StandbyWon);
+    s.finish();
+}
