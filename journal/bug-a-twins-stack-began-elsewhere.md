@@ -12,6 +12,7 @@ The move that was called off had nothing to do with it.
 | --- | --- |
 | While a loop reads the twin's command line | 24, 638 and 994 |
 | Without that loop | none failed |
+| With the loop, after the fix | none failed |
 
 **Harm.** Any `ps` could cause it. If the stack grew before the last layout, the twin failed with "its mappings came out differently". If it grew later, the moved program had up to 8 MiB more of untouched stack, within its limit.
 By reading, there was a worse and rarer case: if the old address fell inside the original's stack, any user of the target could read those few bytes as the twin's command line.

@@ -32,6 +32,8 @@ fn run_dies_of_the_signal_that_has_ended_its_stages() {
     for (signal, line) in cases.into_iter().chain([(Signal::INT, failing)]) {
         let mut job = rig.start("", line);
         assert_eq!(job.read_line(), "up");
+        // Bash ignores `SIGQUIT`, so it must have given way to the program.
+        rig.await_blocked("sleep 600", libc::SYS_clock_nanosleep);
         job.signal(signal);
         assert_eq!(job.child.wait().unwrap().signal(), Some(signal.as_raw()), "{line}");
     }

@@ -320,7 +320,15 @@ fcntl.fcntl(os.open('leased', os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_WRLCK)
 print('held'); sys.stdin.read()
 ";
     let rig = Rig::new();
-    std::fs::copy("/bin/cat", rig.path().join("leased")).unwrap();
+    // Another test's child would keep a file open that this process wrote, and so prevent the lease.
+    assert!(
+        Command::new("cp")
+            .arg("/bin/cat")
+            .arg(rig.path().join("leased"))
+            .status()
+            .unwrap()
+            .success()
+    );
     let mut holder =
         Job::start(Command::new("python3").args(["-uc", LEASE]).current_dir(rig.path()));
     assert_eq!(holder.read_line(), "held");

@@ -165,8 +165,9 @@ mod tests {
     /// The registers of that wait would be those of the first.
     #[test]
     fn a_wait_that_ends_after_the_last_look_lends_its_length_to_no_other() {
+        // It dies with this thread, or a failure would leave it spinning.
         let script = "import ctypes, select; name = ctypes.CDLL(None).prctl; it = select.poll()\n\
-                      it.register(0); it.poll(600000); name(15, b'woken')\n\
+                      name(1, 9); it.register(0); it.poll(600000); name(15, b'woken')\n\
                       while True: pass";
         let mut python = Command::new("/usr/bin/python3");
         let mut child = python.args(["-c", script]).stdin(Stdio::piped()).spawn().unwrap();
