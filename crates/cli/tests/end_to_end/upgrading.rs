@@ -58,16 +58,13 @@ fn nodes_whose_work_may_run_only_on_each_other_go_apart() {
     names.sort_by(|a, b| a.0.cmp(&b.0));
     let [one, other] = [0, 1].map(|it| names[it].1.as_str().unwrap());
     sandbox.ok(&format!(
-        "serve --name echo -d --workers 2 --nodes {one},{other} --listen {}=127.0.0.1:0 -- cat",
+        "serve --name echo -d --workers 1 --nodes {one},{other} --listen {}=127.0.0.1:0 -- cat",
         names[4].1.as_str().unwrap()
     ));
-    eventually("a worker on each", || {
-        let workers = sandbox.list("service list").remove(0)["workers"].to_string();
-        [one, other].iter().all(|it| workers.contains(&format!("\"{it}\"")))
-    });
+    eventually("its worker", || sandbox.list("service list")[0]["ready"] == 1);
     let output = sandbox.run("upgrade --at-once 2 --timeout 20s");
     assert!(output.status.success(), "{}", text(&output.stderr));
-    assert!(text(&output.stderr).contains("will go apart"));
+    assert!(text(&output.stderr).contains("to go alone"));
     assert!(of_each_node(&sandbox, "id").iter().all(|it| !first.contains(it)));
 }
 

@@ -24,8 +24,9 @@ const NAMES_BYTES_MAX: usize = driftline_node::register::VALUE_BYTES_MAX / 2;
 
 pub struct Waiting {
     node: Daemon,
-    /// No two nodes of a batch have one of these in common.
     services: BTreeSet<String>,
+    /// Its drain did not end in a batch with others.
+    goes_alone: bool,
 }
 
 #[derive(Debug)]
@@ -49,7 +50,8 @@ impl Upgrade<'_> {
             check_is_not_drained(name, &report, journal)?;
             self.check_doors(name, &report)?;
             check_callers(&node, &report)?;
-            Ok(Waiting { node, services: report.doors.into_iter().flatten().collect() })
+            let services = report.doors.into_iter().flatten().collect();
+            Ok(Waiting { node, services, goes_alone: false })
         };
         let waiting: Vec<_> = nodes.into_iter().map(admit).collect::<Result<_>>()?;
         let open = self.await_whole()?.nodes.iter().filter(|it| it.duty == Duty::Open).count();
@@ -59,8 +61,8 @@ impl Upgrade<'_> {
         Ok(waiting)
     }
 
-    /// Takes the next batch out of `waiting`, and returns its names once it is back. If its nodes may have held
-    /// each other's drains up, it puts them back to go apart.
+    /// Takes the next batch out of `waiting`, and returns its names once it is back. If the batch itself may have
+    /// held a drain up, it puts them back, and that node will go alone.
     pub(super) fn roll_batch(
         &self,
         waiting: &mut Vec<Waiting>,
@@ -105,13 +107,12 @@ impl Upgrade<'_> {
                 };
                 self.reach(&node.name).ok().filter(is_due).map(|mut it| it.ask(request));
             }
-            // Their work may be allowed, or have room, only on each other.
-            if held_up.len() > 1 && outcome.as_ref().is_err_and(|it| it.is::<CalledOff>()) {
-                let apart = some_of(&Vec::from_iter(held_up.iter().map(|it| &*it.node.name)));
-                output::note(format_args!(
-                    "{apart} could not be drained together, and will go apart"
-                ));
-                held_up.into_iter().for_each(|it| _ = it.services.insert(apart.clone()));
+            // Their work may be allowed, or have room, only on the batch's other nodes.
+            let is_called_off = outcome.as_ref().is_err_and(|it| it.is::<CalledOff>());
+            if is_called_off && names.len() > 1 && !held_up.is_empty() {
+                let those = some_of(&Vec::from_iter(held_up.iter().map(|it| &*it.node.name)));
+                output::note(format_args!("not drained in this batch, and to go alone: {those}"));
+                held_up.into_iter().for_each(|it| it.goes_alone = true);
                 waiting.splice(..0, chosen);
                 return Ok(None);
             }
@@ -204,11 +205,12 @@ fn check_callers(node: &Daemon, report: &DrainReport) -> Result<()> {
 }
 
 /// No two of them have doors of one service. One more node than a write needs stays open, if there is one.
-fn choose(waiting: &mut Vec<Waiting>, at_once: usize, mut open: usize) -> Result<Vec<Waiting>> {
+fn choose(waiting: &mut Vec<Waiting>, mut at_once: usize, mut open: usize) -> Result<Vec<Waiting>> {
     let (mut names, mut services) = (Vec::new(), BTreeSet::new());
     let chosen = waiting.extract_if(.., |it| {
         let left_open = open.saturating_sub((it.node.duty == Duty::Open).into());
-        let fits = names.len() < at_once
+        at_once = if it.goes_alone && names.is_empty() { 1 } else { at_once };
+        let fits = names.len() < if it.goes_alone { 1 } else { at_once }
             && names.iter().map(|it: &String| it.len() + 3).sum::<usize>() < NAMES_BYTES_MAX
             && left_open >= OPEN_MIN + usize::from(!names.is_empty())
             && services.is_disjoint(&it.services);
@@ -240,6 +242,7 @@ mod tests {
                 duty: Duty::Open,
             },
             services: service.split_whitespace().map(String::from).collect(),
+            goes_alone: *service == "alone",
         };
         let (mut waiting, mut all) =
             (Vec::from_iter(doors.iter().enumerate().map(waiting)), vec![]);
@@ -257,5 +260,6 @@ mod tests {
         assert_eq!(batches(&[""; 3], 5).unwrap(), ["0", "1", "2"]);
         assert!(batches(&[""; 2], 1).is_err());
         assert_eq!(batches(&["a", "a b", "b", "", "", ""], 3).unwrap(), ["023", "145"]);
+        assert_eq!(batches(&["", "alone", "", "", "", ""], 3).unwrap(), ["023", "1", "45"]);
     }
 }
