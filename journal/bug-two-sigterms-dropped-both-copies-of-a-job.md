@@ -21,3 +21,21 @@ A shared stream had the same flaw, by reading: its holder counted a standby that
 **Tests.** `operators::so_it_does_if_both_copies_get_it_at_once`, and `and_a_fifos_saved_bytes`.
 
 **Cost.** Beside cordoned nodes alone, a stop takes one more round trip. It waits for as long as the other keeper's node is silent, until that is given up and the job has a new copy.
+
+## The stream's half was incomplete
+
+**Found by** an independent test of that fix, in 5 of 6 rounds with a delay of 50 ms. One node had had SIGTERM and was handing a FIFO to its standby, which got SIGTERM meanwhile. Both stopped at once, and a reader on the cordoned node lost the saved bytes.
+
+**Cause.** Only a holder waited, and during a handover each node is a standby of the other. Neither end of a committed move counts the process either. The first test could not show any of that, since its handover was over before the signals came.
+
+**Fix.** Beside a node that stays, a daemon waits while it has an unfinished move or any copy of saved bytes: a holder's, a mirror's or a closed writer's outbox. The one exception is a copy that has nowhere to go, because its holder is the only node that stays, and answers.
+The roster is believed on that only once it shows this node as leaving. Its changes are in one order, so the later of two nodes then knows of the earlier. A copy whose holder is leaving also outlasts the default 60 s, or both nodes would run out of time together.
+
+| option | outcome |
+| --- | --- |
+| A standby waits only if the roster shows its holder as leaving | Not built. Two cordoned nodes that get their signals together would each see the other as staying. |
+| Every copy waits, with no exception | Not built. With one cordoned node left, its streams' last mirrors would each wait 60 s for nothing. |
+
+**Test.** `and_a_fifos_saved_bytes` now holds the handover up by a cut, and demands that neither node stops. Nothing stages the case of a move.
+
+**Cost.** Such a stop waits for the roster to show it, and so for up to 60 s while the arbiter is down.

@@ -198,20 +198,29 @@ fn so_it_does_if_both_copies_get_it_at_once() {
     rig.0.crashed();
 }
 
+/// The cut holds the handover up, so that each node has time to count on the other's copy.
 fn and_a_fifos_saved_bytes() {
-    let rig = Rig::start();
-    ok(&rig, "cordon n0");
-    let (first, second) = (rig.node(1), rig.node(2));
-    let readers = [&first, &second].map(|it| it.open_fifo("kept", Direction::Read).unwrap());
-    let near = rig.node(0);
-    let writer = near.open_fifo("kept", Direction::Write).unwrap();
-    writer.send(b"saved").unwrap();
-    let reader = near.open_fifo("kept", Direction::Read).unwrap();
-    drop(readers);
-    [first, second].into_iter().for_each(|it| it.exit().unwrap());
-    (1..3).for_each(|node| terminate(&rig, node));
-    eventually("both stop", || (1..3).all(|node| has_stopped(&rig, node)).then_some(()));
-    assert_eq!(&reader.receive(5).unwrap().unwrap().data[..], b"saved");
+    let network = Some(Network::enter(Duration::ZERO).unwrap());
+    let plan = Plan { give_up: Duration::from_secs(600), ..Plan::new(3, DRIFTLINE.into()) };
+    let rig = Rig(Cluster::start_in(network, plan).unwrap());
+    let fifo = rig.shared_fifo("kept");
+    let copies = [fifo.holder, fifo.standby];
+    ok(&rig, &format!("cordon n{}", fifo.third));
+    let cuts = copies.map(|other| Cut::Between { victim: fifo.third, other, one_way: false });
+    cuts.iter().for_each(|it| rig.0.cut(it, Traffic::All).unwrap());
+    for node in copies {
+        fifo.nodes[node].exit().unwrap();
+    }
+    for node in copies {
+        terminate(&rig, node);
+        eventually("its drain", || log_of(&rig, node).find("and then stopping"));
+    }
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(copies.map(|node| has_stopped(&rig, node)), [false; 2]);
+    cuts.iter().for_each(|it| rig.0.heal(it, Traffic::All).unwrap());
+    eventually("both stop", || copies.iter().all(|&node| has_stopped(&rig, node)).then_some(()));
+    let read = eventually("its reader is back", || fifo.readers[fifo.third].receive(5).ok());
+    assert_eq!(&read.unwrap().data[..], b"saved");
 }
 
 fn an_attach_that_is_blocked_outlasts_the_end_of_its_drained_node() {

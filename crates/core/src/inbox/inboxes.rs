@@ -63,6 +63,12 @@ impl Inboxes {
         self.insert(cx, holder);
     }
 
+    pub fn holders_of_kept_bytes(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
+        let is_for_others = |it: &Holder| it.shared || !it.has_reader_here(cx);
+        let holds = self.holders.values().any(|it| it.ledger.bytes() > 0 && is_for_others(it));
+        holds.then_some(cx.id).into_iter().chain(self.mirrors.holders_of_kept_bytes())
+    }
+
     /// A later run of `node` has joined, so the copies that it had are gone for good.
     pub fn on_superseded(&mut self, now: Time, node: NodeId) {
         self.mirrors.on_superseded(now, node);

@@ -267,6 +267,27 @@ impl Daemon {
         self.unread_bytes() > 0
             || self.host.may_have_unread_input()
             || self.core.single_copies() > 0
+            || self.has_copy_for_a_leaver()
+    }
+
+    /// A holder that is leaving may stop at any moment, and counts on this copy.
+    fn has_copy_for_a_leaver(&self) -> bool {
+        let staying = self.peers.names.staying();
+        self.core.holders_of_kept_bytes().any(|it| it != self.core.id() && !staying.contains(&it))
+    }
+
+    /// Whether a move is unfinished, or a copy of saved bytes could still go to a node that stays. None can if its
+    /// holder is the only such node. The roster proves that a holder stays only once it shows this node as leaving:
+    /// of two nodes that stop together, the later then knows of the earlier.
+    fn has_to_hand_over(&self, left: Holdings) -> bool {
+        let staying = self.peers.names.staying();
+        let has_no_other_place = |holder| {
+            !left.unannounced && staying == [holder] && self.core.unreachable().all(|it| it != holder)
+        };
+        let outboxes =
+            self.core.references_after(None).filter(|it| it.process.is_none() && it.outbox_bytes > 0);
+        let mut holders = self.core.holders_of_kept_bytes().chain(outboxes.map(|it| it.holder));
+        left.moves > 0 || !holders.all(has_no_other_place)
     }
 
     pub(super) fn drain_report(&self) -> DrainReport {
@@ -335,16 +356,8 @@ impl Daemon {
         let idle = !report.announced && left == Holdings::default() && waited > DEADLINE;
         // A cordoned node shows that the whole cluster is not being stopped.
         let is_outlived = || self.peers.names.staying().iter().any(|&it| it != self.core.id());
-        // Its standby may be stopping too, and a node that stays can take the stream.
-        let has_bytes_to_hand_over = || {
-            let is_here =
-                |end: &EndView| (end.direction, end.node) == (Direction::Read, self.core.id());
-            self.core
-                .inboxes_after(None)
-                .any(|it| it.queued_bytes > 0 && !it.ends.iter().any(is_here))
-        };
         let has_to_wait =
-            || is_outlived() && (self.has_saved_bytes_to_lose() || has_bytes_to_hand_over());
+            || is_outlived() && (self.has_saved_bytes_to_lose() || self.has_to_hand_over(report.left));
         if report.is_done() || idle {
             info!("stopping, with {} processes moved and nothing left", report.moved);
         } else if report.targets == 0 && !has_to_wait() {
