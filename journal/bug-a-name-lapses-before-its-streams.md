@@ -31,3 +31,5 @@ The simulator's arbiter is unchanged. It has such a longer lease only in runs th
 The fix stays, since a name with two owners is worse. A peer that gets a will should tell the arbiter, which is a new message and was not built.
 A loss of power had such an outage already: 47 s at the leader's node before the fix, 54 s after it, and the whole `give-up` at the only worker's. Those were not traced.
 `given_up::known_issue_nor_does_one_that_is_killed_after_it_has_hung` is expected to fail, and did in 30 of 30 runs.
+
+That case, and the one of unread bytes, have since been [fixed by a second connection](bug-a-killed-daemon-kept-its-names.md).

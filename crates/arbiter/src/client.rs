@@ -1,11 +1,12 @@
 //! A node's one line to the arbiter, of either kind.
 //!
 //! It keeps the node in the roster, reports changes, and answers every query exactly once. It uses
-//! one thread and, but for a moment while it fails over, one connection.
+//! one thread and, but for a moment while it fails over, one connection. A longer `give-up` adds a `lifeline`.
 
 mod calls;
 mod conversation;
 mod dials;
+mod lifeline;
 mod queries;
 pub(crate) mod view;
 

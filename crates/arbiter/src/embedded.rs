@@ -78,6 +78,7 @@ async fn serve(listener: Listener, stopped: oneshot::Receiver<()>) {
     let accept = listener.serve(move |channel, hello| async move {
         match hello {
             Hello::Node { entry, seen } => session::serve_node(&served, channel, entry, seen).await,
+            Hello::Lifeline(_, entry) => session::serve_lifeline(&served, channel, entry).await,
             Hello::Survey => session::serve_survey(&served, channel, run, None).await,
             Hello::Member { .. } => Err(ErrorKind::PermissionDenied.into()),
         }

@@ -176,6 +176,9 @@ impl Member {
             Hello::Node { entry, seen } => {
                 session::serve_node(&*self.service().await?, channel, entry, seen).await
             }
+            Hello::Lifeline(_, entry) => {
+                session::serve_lifeline(&*self.service().await?, channel, entry).await
+            }
             Hello::Survey => {
                 let service = self.service().await?;
                 let unsaved = service.ledger().store().trouble_at(self.status.borrow().next.seat);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use driftline_codec::New;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::channel::Channel;
 use crate::ledger::{Command, LEASE_TICKS, TICK};
@@ -42,10 +42,7 @@ pub async fn serve_node(
     seen: Option<Version>,
 ) -> io::Result<()> {
     entry.certificate = channel.standing.certificate();
-    if !channel.is_with(&entry.name) || driftline_pki::is_reserved(&entry.name) {
-        let reason = format!("its certificate was not issued for a node `{}`", entry.name);
-        return Err(io::Error::new(ErrorKind::PermissionDenied, reason));
-    }
+    check_name(&channel, &entry)?;
     let (reply_to, mut replies) = mpsc::unbounded_channel();
     // The node would take the reply to a `DeclareDead` for that to its next registration or renewal.
     let (reply_to_nobody, mut unwanted) = mpsc::unbounded_channel();
@@ -89,12 +86,8 @@ pub async fn serve_node(
                     let reason = format!("`{}` claims the id of another node", entry.name);
                     return Err(io::Error::new(ErrorKind::PermissionDenied, reason));
                 }
-                // A node that lives resets a connection that it leaves.
-                if message.as_ref().is_err_and(|it| it.kind() == ErrorKind::UnexpectedEof)
-                    && !entry.grace().is_zero()
-                    && let Some(new) = New::if_known_to(driftline_codec::Version::spoken())
-                {
-                    timeout(SILENCE_MAX, service.commit(Command::Ended(new, entry.id))).await?;
+                if let Err(error) = &message {
+                    note_if_ended(service, &entry, error).await?;
                 }
                 match command(&entry, message?) {
                     word @ (Command::DeclareDead(_) | Command::RaiseProtocol(_)) => service.submit(word, &reply_to_nobody),
@@ -105,6 +98,42 @@ pub async fn serve_node(
             () = service.ended() => return Ok(()),
         }
     }
+}
+
+/// It lasts however long the node is silent, until that has left, been replaced or been declared dead.
+pub async fn serve_lifeline(service: &Service, mut channel: Channel, entry: Entry) -> io::Result<()> {
+    check_name(&channel, &entry)?;
+    while service.ledger().is_last_run(&entry) {
+        tokio::select! {
+            message = channel.receive::<()>() => {
+                let error = message.err().unwrap_or(ErrorKind::InvalidData.into());
+                return note_if_ended(service, &entry, &error).await;
+            }
+            () = sleep(SILENCE_MAX) => {}
+            () = service.ended() => break,
+        }
+    }
+    Ok(())
+}
+
+fn check_name(channel: &Channel, entry: &Entry) -> io::Result<()> {
+    if !channel.is_with(&entry.name) || driftline_pki::is_reserved(&entry.name) {
+        let reason = format!("its certificate was not issued for a node `{}`", entry.name);
+        return Err(io::Error::new(ErrorKind::PermissionDenied, reason));
+    }
+    Ok(())
+}
+
+/// A node that lives resets a connection that it leaves, so a plain close proves that its daemon has ended.
+async fn note_if_ended(service: &Service, entry: &Entry, error: &io::Error) -> io::Result<()> {
+    if error.kind() == ErrorKind::UnexpectedEof
+        && !entry.grace().is_zero()
+        && service.ledger().is_last_run(entry)
+        && let Some(new) = New::if_known_to(driftline_codec::Version::spoken())
+    {
+        timeout(SILENCE_MAX, service.commit(Command::Ended(new, entry.id))).await?;
+    }
+    Ok(())
 }
 
 /// How far a node has been kept up to date.

@@ -5,7 +5,7 @@ pub mod member;
 
 use std::net::SocketAddr;
 
-use driftline_codec::Since;
+use driftline_codec::{New, Since};
 use driftline_core::{Answer, Duty, Era, NodeId, Query};
 use driftline_pki::{Certificate, Revoked};
 use serde::{Deserialize, Serialize};
@@ -74,6 +74,8 @@ pub enum Hello {
     Survey,
     /// From another member, which takes these to be all the members.
     Member { members: Vec<SocketAddr>, request: member::Request },
+    /// Nothing follows, either way. See `client::lifeline`.
+    Lifeline(New<51>, Entry),
 }
 
 /// A point in the roster's history.

@@ -18,7 +18,7 @@ use crate::tls::{Dialer, HELLO_PATIENCE};
 /// A round ends this long after its last dial has begun.
 const ROUND_PATIENCE: Duration = Duration::from_secs(3);
 /// A dial takes three round trips, of which the member waits for two.
-const DIAL_LIFE: Duration = Duration::from_secs(HELLO_PATIENCE.as_secs() * 3 / 2);
+pub const DIAL_LIFE: Duration = Duration::from_secs(HELLO_PATIENCE.as_secs() * 3 / 2);
 
 pub struct Dials {
     /// In the order in which to try them.
@@ -39,6 +39,11 @@ impl Dials {
 
     pub fn members(&self) -> &[SocketAddr] {
         &self.members
+    }
+
+    /// The member that has responded most recently.
+    pub fn last_taken(&self) -> SocketAddr {
+        self.members[self.members.len() - 1]
     }
 
     /// The first member is dialled after `delay`, and each has a head start of `stagger` over the next.

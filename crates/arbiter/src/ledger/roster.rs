@@ -56,6 +56,10 @@ impl Roster {
         self.entry(node).map(|entry| entry.name.as_str())
     }
 
+    pub fn last_run_of(&self, name: &str) -> Option<NodeId> {
+        self.named(name).or(self.missing.get(name).map(|it| it.0))
+    }
+
     pub fn named(&self, name: &str) -> Option<NodeId> {
         self.by_name.get(name).copied()
     }

@@ -8,14 +8,15 @@ use driftline_cluster::Plan;
 use driftline_faults::{Cluster, Impairment, Network};
 use driftline_node::control::{Request, Response};
 
-use crate::rig::{NODES, Rig, cause, eventually, pattern, should_panic};
+use crate::rig::{NODES, Rig, cause, eventually, pattern};
 
 crate::tests! {
     every_saved_byte_is_read_after_a_node_has_stood_still,
     so_it_is_after_all_nodes_have,
     so_it_is_after_the_network_has_delivered_nothing,
     under_a_long_give_up_a_silent_node_keeps_its_names_and_a_killed_one_does_not,
-    known_issue_nor_does_one_that_is_killed_after_it_has_hung,
+    nor_does_one_that_is_killed_with_news_unread,
+    nor_does_one_that_is_killed_after_it_has_hung,
 }
 
 const BYTES: usize = 50_000;
@@ -94,8 +95,9 @@ fn under_a_long_give_up_a_silent_node_keeps_its_names_and_a_killed_one_does_not(
         matches!(rig.ask(0, Request::Roster), Response::Roster(it) if it.len() == 1).then_some(())
     });
     assert_eq!(cause(listen(&rival, "kept")), Cause::NameInUse);
-    // The rare daemon that dies with a message of the arbiter's unread leaves no proof of its death.
-    assert!(killed.iter().any(|it| listen(&rival, it.name()).is_ok()));
+    for node in &killed {
+        listen(&rival, node.name()).unwrap();
+    }
 
     rig.0.resume(1);
     closed.close().unwrap();
@@ -105,24 +107,45 @@ fn under_a_long_give_up_a_silent_node_keeps_its_names_and_a_killed_one_does_not(
     accepting.join().unwrap().unwrap();
 }
 
-/// Its session with the arbiter has run out by then, so its death closes no connection that could prove it.
-fn known_issue_nor_does_one_that_is_killed_after_it_has_hung() {
-    should_panic("a dead node has the name", || {
-        let plan = Plan::new(NODES, env!("CARGO_BIN_EXE_driftline").into());
-        let rig = Rig(Cluster::start(Plan { give_up: Duration::from_secs(600), ..plan }).unwrap());
-        let [rival, hung] = [0, 1].map(|node| rig.node(node));
-        let _listener = hung.listen("api", Framing::Bytes, 1).unwrap();
-        rig.0.pause(1);
-        eventually("its lease has run out", || {
-            matches!(rig.ask(0, Request::Roster), Response::Roster(it) if it.len() == NODES - 1)
-                .then_some(())
-        });
+fn start_with_a_long_give_up() -> Rig {
+    let plan = Plan::new(NODES, env!("CARGO_BIN_EXE_driftline").into());
+    Rig(Cluster::start(Plan { give_up: Duration::from_secs(600), ..plan }).unwrap())
+}
+
+fn await_the_end_of_a_lease(rig: &Rig) {
+    eventually("its lease has run out", || {
+        matches!(rig.ask(0, Request::Roster), Response::Roster(it) if it.len() == NODES - 1)
+            .then_some(())
+    });
+}
+
+/// Node 1 is killed once it has stood still for the time of `meanwhile`.
+fn kill_a_hung_node_and_take_its_name(meanwhile: impl Fn(&Rig)) {
+    let rig = start_with_a_long_give_up();
+    let [rival, hung] = [0, 1].map(|node| rig.node(node));
+    let _listener = hung.listen("api", Framing::Bytes, 1).unwrap();
+    // A daemon that has only just joined is still dialling its lifeline, and nothing shows when it is through.
+    sleep(Duration::from_secs(3));
+    rig.0.pause(1);
+    meanwhile(&rig);
+    rig.0.kill(1);
+    await_the_end_of_a_lease(&rig);
+    eventually("its name is free", || rival.listen("api", Framing::Bytes, 1).ok());
+}
+
+/// Its kernel then resets its session with the arbiter, as a node does that lives on.
+fn nor_does_one_that_is_killed_with_news_unread() {
+    kill_a_hung_node_and_take_its_name(|rig| {
+        rig.0.kill(2);
+        rig.0.restart(2).unwrap();
+    });
+}
+
+/// Its session with the arbiter has run out by then.
+fn nor_does_one_that_is_killed_after_it_has_hung() {
+    kill_a_hung_node_and_take_its_name(|rig| {
+        await_the_end_of_a_lease(rig);
         sleep(Duration::from_secs(5));
-        rig.0.kill(1);
-        sleep(Duration::from_secs(5));
-        if let Err(error) = rival.listen("api", Framing::Bytes, 1) {
-            assert_eq!(error.cause(), Cause::NameInUse);
-            panic!("a dead node has the name");
-        }
+        assert_eq!(cause(rig.node(0).listen("api", Framing::Bytes, 1)), Cause::NameInUse);
     });
 }
