@@ -101,7 +101,11 @@ pub async fn serve_node(
 }
 
 /// It lasts however long the node is silent, until that has left, been replaced or been declared dead.
-pub async fn serve_lifeline(service: &Service, mut channel: Channel, entry: Entry) -> io::Result<()> {
+pub async fn serve_lifeline(
+    service: &Service,
+    mut channel: Channel,
+    entry: Entry,
+) -> io::Result<()> {
     check_name(&channel, &entry)?;
     while service.ledger().is_last_run(&entry) {
         tokio::select! {

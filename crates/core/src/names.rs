@@ -55,6 +55,8 @@ struct Keeping {
     recheck: Option<Time>,
     /// When last kept, the name stood for something else.
     taken: bool,
+    /// See `Query::Release`.
+    has_ended: bool,
     /// Processes to stir at the next answer.
     watchers: Vec<ProcessId>,
     /// Nodes that linger until this one is counted.
@@ -84,6 +86,7 @@ impl Names {
     pub fn keep(&mut self, name: Name) {
         let keeping = self.entry(name);
         keeping.users += 1;
+        keeping.has_ended = false;
         // So that the newcomer is displaced at once, and not by the next sweep's answer.
         if keeping.taken && keeping.asking.is_none() {
             keeping.counted = Some(false);
@@ -102,6 +105,10 @@ impl Names {
             keeping.successors.push(successor);
             cx.send(successor, Message::NameHandedOn(name));
         }
+    }
+
+    pub fn note_ending(&mut self, name: &Name) {
+        self.names.get_mut(name).into_iter().for_each(|it| it.has_ended = true);
     }
 
     pub fn note_lead(&mut self, name: Name, address: Address) {
@@ -295,7 +302,7 @@ impl Names {
             let had_it = keeping.watchers.is_empty() && !keeping.taken;
             let query = match wanted {
                 true => Query::Keep { name: text, binding, had_it },
-                false => Query::Release { name: text, binding },
+                false => Query::Release { name: text, binding, has_ended: keeping.has_ended },
             };
             cx.ask(Asker::Name(name), query);
             return;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use driftline_codec::Since;
 use driftline_core::{Answer, Binding, NodeId, Shares};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,9 @@ struct Bound {
     binding: Binding,
     /// Never empty; the latest is last.
     keepers: Vec<NodeId>,
+    /// See `Query::Release`.
+    #[serde(with = "Since::<51>")]
+    has_ended: bool,
 }
 
 impl Names {
@@ -58,8 +62,13 @@ impl Names {
         if !self.bound.contains_key(&name) && !self.count_new(&name, is_reclaimed) {
             return Answer::Unavailable;
         }
-        let bound = self.bound.entry(name.clone()).or_insert(Bound { binding, keepers: vec![] });
+        let bound = self.bound.entry(name.clone()).or_insert(Bound {
+            binding,
+            keepers: vec![],
+            has_ended: false,
+        });
         if bound.binding == binding {
+            bound.has_ended = false;
             bound.keepers.retain(|&keeper| keeper != node);
             bound.keepers.push(node);
             self.kept.entry(node).or_default().insert(name.clone());
@@ -81,11 +90,25 @@ impl Names {
         }
     }
 
-    /// Those who would join are sent to this keeper only where there is no other.
+    /// From now on only the keepers that have a lease keep the name.
+    pub fn end(&mut self, name: &str, binding: Binding, has_lease: impl Fn(NodeId) -> bool) {
+        let Some(bound) = self.bound.get_mut(name).filter(|it| it.binding == binding) else {
+            return;
+        };
+        bound.has_ended = true;
+        for keeper in bound.keepers.clone().into_iter().filter(|&it| !has_lease(it)) {
+            self.release(name, binding, keeper);
+        }
+    }
+
+    /// For a keeper whose lease has run out. Those who would join are sent to it only where there is no other.
     pub fn pass_over(&mut self, node: NodeId) {
-        for name in self.kept.get(&node).into_iter().flatten() {
-            let bound = self.bound.get_mut(name).expect("a kept name is bound");
+        for name in self.kept.get(&node).cloned().unwrap_or_default() {
+            let bound = self.bound.get_mut(&name).expect("a kept name is bound");
             bound.keepers.sort_by_key(|&keeper| keeper != node);
+            if let Bound { has_ended: true, binding, .. } = *bound {
+                self.release(&name, binding, node);
+            }
         }
     }
 

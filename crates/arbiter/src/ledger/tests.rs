@@ -72,6 +72,10 @@ fn reclaim() -> Query {
     Query::Keep { name: "jobs".to_owned(), binding: FIFO, had_it: true }
 }
 
+fn release(has_ended: bool) -> Query {
+    Query::Release { name: "jobs".to_owned(), binding: FIFO, has_ended }
+}
+
 fn resolve() -> Query {
     Query::Resolve { name: "jobs".to_owned() }
 }
@@ -102,7 +106,7 @@ fn a_keep_from_an_abandoned_connection_does_not_undo_a_release() {
     register(&mut ledger, 1, 1, false);
     register(&mut ledger, 1, 3, true);
     ask(&mut ledger, 1, 4, keep());
-    ask(&mut ledger, 1, 5, Query::Release { name: "jobs".to_owned(), binding: FIFO });
+    ask(&mut ledger, 1, 5, release(false));
     ask(&mut ledger, 1, 2, keep());
     assert_eq!(ask(&mut ledger, 1, 6, resolve()), Answer::Unbound);
 }
@@ -135,7 +139,7 @@ fn a_record_lasts_while_any_node_may_keep_its_name() {
     ledger.obey(Command::Operate { node: NodeId(1), serial: Serial(3), operation });
 
     let mut released = ledger.clone();
-    ask(&mut released, 1, 4, Query::Release { name: "jobs".to_owned(), binding: FIFO });
+    ask(&mut released, 1, 4, release(false));
     pass(&mut released, 1);
     assert!(is_gone(&released));
 
@@ -398,7 +402,7 @@ fn a_node_keeps_its_names_for_as_long_as_its_streams() {
     register(&mut back, 1, 3, true);
     pass(&mut back, 2);
     assert!(is_kept(&back));
-    ask(&mut back, 1, 4, Query::Release { name: "jobs".to_owned(), binding: FIFO });
+    ask(&mut back, 1, 4, release(false));
     assert!(!is_kept(&back));
 
     pass(&mut ledger, 1);
@@ -446,6 +450,24 @@ fn a_name_leads_to_such_a_node_only_if_no_other_keeps_it() {
     }
     let led_to = |keeper| Answer::Bound { binding: FIFO, keeper: NodeId(keeper) };
     assert_eq!(ask(&mut ledger, 2, 3, resolve()), led_to(2));
-    ask(&mut ledger, 2, 4, Query::Release { name: "jobs".to_owned(), binding: FIFO });
+    ask(&mut ledger, 2, 4, release(false));
     assert_eq!(ask(&mut ledger, 2, 5, resolve()), led_to(1));
+}
+
+#[test]
+fn such_a_node_has_the_name_of_a_fifo_that_has_ended_only_for_its_lease() {
+    for ends_at in [1, LEASE_TICKS + 1] {
+        let mut ledger = patient();
+        register(&mut ledger, 2, 1, false);
+        ask(&mut ledger, 2, 2, keep());
+        for tick in 1..=LEASE_TICKS + 1 {
+            assert!(is_kept(&ledger) || tick > LEASE_TICKS);
+            ledger.obey(Command::Renew(NodeId(2)));
+            pass(&mut ledger, 1);
+            if tick == ends_at {
+                ask(&mut ledger, 2, 3, release(true));
+            }
+        }
+        assert!(!is_kept(&ledger) && ledger.is_sound());
+    }
 }

@@ -47,7 +47,7 @@ fn keep(serial: u64) -> Query {
 }
 
 fn release(serial: u64) -> Query {
-    Query::Release { name: "jobs".to_owned(), binding: fifo(serial) }
+    Query::Release { name: "jobs".to_owned(), binding: fifo(serial), has_ended: false }
 }
 
 fn resolve() -> Query {

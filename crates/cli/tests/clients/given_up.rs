@@ -3,12 +3,12 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use driftline_client::{Cause, Framing, Node, Stream};
+use driftline_client::{Cause, Direction, Framing, Node, Stream};
 use driftline_cluster::Plan;
 use driftline_faults::{Cluster, Impairment, Network};
-use driftline_node::control::{Request, Response};
+use driftline_node::control::{Client, Request, Response};
 
-use crate::rig::{NODES, Rig, cause, eventually, pattern};
+use crate::rig::{NODES, PATIENCE, Rig, cause, eventually, pattern};
 
 crate::tests! {
     every_saved_byte_is_read_after_a_node_has_stood_still,
@@ -17,6 +17,7 @@ crate::tests! {
     under_a_long_give_up_a_silent_node_keeps_its_names_and_a_killed_one_does_not,
     nor_does_one_that_is_killed_with_news_unread,
     nor_does_one_that_is_killed_after_it_has_hung,
+    a_silent_standby_does_not_keep_the_name_of_a_fifo_that_has_ended,
 }
 
 const BYTES: usize = 50_000;
@@ -147,5 +148,42 @@ fn nor_does_one_that_is_killed_after_it_has_hung() {
         await_the_end_of_a_lease(rig);
         sleep(Duration::from_secs(5));
         assert_eq!(cause(rig.node(0).listen("api", Framing::Bytes, 1)), Cause::NameInUse);
+    });
+}
+
+fn a_silent_standby_does_not_keep_the_name_of_a_fifo_that_has_ended() {
+    let rig = start_with_a_long_give_up();
+    let node = rig.node(0);
+    let open = || {
+        let ends =
+            [Direction::Read, Direction::Write].map(|end| node.open_fifo("results", end).unwrap());
+        ends[1].send(b"saved").unwrap();
+        assert_eq!(read(&ends[0], 5), b"saved");
+        ends
+    };
+    let [reader, writer] = open();
+    let client = |node| Client::connect(&rig.0.node(node).socket).unwrap();
+    let standby = eventually("it has one standby", || {
+        let mirrors = client(0).inboxes(PATIENCE).unwrap().pop()?.mirrors;
+        (1..NODES).find(|&it| mirrors == [client(it).info(PATIENCE).unwrap().identity.id])
+    });
+    // The arbiter answers a node in order, so it now counts the standby as a keeper.
+    rig.node(standby).listen("other", Framing::Bytes, 1).unwrap();
+    rig.0.pause(standby);
+    writer.send(b"again").unwrap();
+    assert_eq!(read(&reader, 5), b"again");
+    writer.close().unwrap();
+    assert!(reader.receive(1).unwrap().is_none());
+    reader.close().unwrap();
+    await_the_end_of_a_lease(&rig);
+    std::thread::scope(|scope| {
+        let next = scope.spawn(open);
+        let is_open = |_| {
+            sleep(Duration::from_millis(100));
+            next.is_finished()
+        };
+        let has_opened = (0..10 * PATIENCE.as_secs()).any(is_open);
+        rig.0.resume(standby);
+        assert!(has_opened, "the name waits for the silent node");
     });
 }

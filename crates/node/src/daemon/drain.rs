@@ -282,10 +282,14 @@ impl Daemon {
     fn has_to_hand_over(&self, left: Holdings) -> bool {
         let staying = self.peers.names.staying();
         let has_no_other_place = |holder| {
-            !left.unannounced && staying == [holder] && self.core.unreachable().all(|it| it != holder)
+            !left.unannounced
+                && staying == [holder]
+                && self.core.unreachable().all(|it| it != holder)
         };
-        let outboxes =
-            self.core.references_after(None).filter(|it| it.process.is_none() && it.outbox_bytes > 0);
+        let outboxes = self
+            .core
+            .references_after(None)
+            .filter(|it| it.process.is_none() && it.outbox_bytes > 0);
         let mut holders = self.core.holders_of_kept_bytes().chain(outboxes.map(|it| it.holder));
         left.moves > 0 || !holders.all(has_no_other_place)
     }
@@ -356,8 +360,9 @@ impl Daemon {
         let idle = !report.announced && left == Holdings::default() && waited > DEADLINE;
         // A cordoned node shows that the whole cluster is not being stopped.
         let is_outlived = || self.peers.names.staying().iter().any(|&it| it != self.core.id());
-        let has_to_wait =
-            || is_outlived() && (self.has_saved_bytes_to_lose() || self.has_to_hand_over(report.left));
+        let has_to_wait = || {
+            is_outlived() && (self.has_saved_bytes_to_lose() || self.has_to_hand_over(report.left))
+        };
         if report.is_done() || idle {
             info!("stopping, with {} processes moved and nothing left", report.moved);
         } else if report.targets == 0 && !has_to_wait() {

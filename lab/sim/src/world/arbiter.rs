@@ -325,7 +325,7 @@ impl Arbiter {
                 }
                 self.resolve(&name)
             }
-            Query::Release { name, binding } => {
+            Query::Release { name, binding, .. } => {
                 self.names.retain(|known, (bound, keepers)| {
                     keepers.retain(|&keeper| (known, *bound, keeper) != (&name, binding, node));
                     !keepers.is_empty()
