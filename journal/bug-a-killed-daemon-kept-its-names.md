@@ -17,6 +17,6 @@ The first case had failed a test now and then. It was taken for rare, and the te
 | A peer that gets the daemon's will tells the arbiter | Only a node with a channel gets one, and a listener with no client has none. |
 | The member dials the node's port, and takes a refusal for proof | A firewall refuses too. |
 
-**Tests.** `given_up::nor_does_one_that_is_killed_with_news_unread` and `nor_does_one_that_is_killed_after_it_has_hung`. The eased test demands all three names again.
+**Tests.** `given_up::nor_does_one_that_is_killed_with_news_unread` and `nor_does_one_that_is_killed_after_it_has_hung`. Both fail with the earlier daemon. The eased test demands all three names again. In the finder's script, ten busy daemons' names were now free after 8 to 10 s.
 
 **Cost.** A new hello in protocol 51, and one idle connection for each node, only under a longer `give-up`. A death is still unproven if that member is down or out of reach just then, or has restarted while the daemon hung.

@@ -128,6 +128,8 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Fixed
 
+- [A killed daemon kept its names](bug-a-killed-daemon-kept-its-names.md)
+- [A silent standby locked the name of a FIFO that had ended](bug-a-silent-standby-locked-an-ended-fifos-name.md)
 - [A partition left a node no buddy](bug-a-partition-left-a-node-no-buddy.md)
 - [A holder that was cut off took its stream back](bug-a-cut-off-holder-took-its-stream-back.md)
 - [Three causes from a wide sweep](bug-three-seeds-of-a-wide-sweep.md)
