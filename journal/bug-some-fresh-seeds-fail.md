@@ -301,3 +301,33 @@ Of 10,000 fresh seeds, at offsets from 7,700,000, three of 5,000 failed by defau
 | A move, a read or an opening that waits | 30007700933, 33007700065, 35007700642 | Not traced. |
 
 In the pinned seed 7543 a write with a timeout fails as unknown on a node whose peers are all down. A new node had started 1.7 s before, and reached its roster 77 ms after.
+
+## The sweep at `9e9263c2`
+
+The target was five late or needless errors in 100,000 seeds, known failures included, and no call that never ends. It is missed.
+
+| kind | from | seeds | a wrong answer | a call or a move that waits too long | a late error | a needless error or refusal | seeds with a known failure |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| Plain | 16,000,000 | 50,000 | 0 | 1 | 2 | 1 | 29 |
+| Vigils | 1,016,000,000 | 2,000 | 0 | 0 | 0 | 0 | 1 |
+| Strained | 2,016,000,000 | 2,000 | 0 | 0 | 0 | 0 | 1 |
+| Sieges | 3,016,000,000 | 3,000 | 0 | 0 | 1 | 1 | 0 |
+| Borrowers | 5,016,000,000 | 2,000 | 0 | 0 | 0 | 0 | 7 |
+| A longer `give-up` | 30,016,000,000 | 10,000 | 0 | 8 | 2 | 2 | 9 |
+| Faults that last | 40,016,000,000 | 1,000 | 0 | 5 | 0 | 4 | 15 |
+| The same, only those of 48 nodes | 40,017,000,009 | 600 | 0 | 0 | 0 | 0 | 0 |
+| All | | 70,600 | 0 | 14 | 5 | 8 | 62 |
+
+Of the 62, 45 are [new names that wait for a lease](bug-new-names-wait-for-a-lease.md). Eight of the nine failures under faults that last are among the 100 seeds with a queue. In four of those a call or a move still waited after 30 to 60 s, when the run was ended.
+None of the 27 was traced. A seed of 48 nodes takes a second of a core, so a tenth of 100,000 would take three hours of one.
+
+Earlier sweeps of that day led to [three fixes](bug-three-seeds-of-a-wide-sweep.md) and [a fourth](bug-a-cut-off-holder-took-its-stream-back.md). They also had two wrong answers, which are open:
+[a loan out of order](bug-a-loan-is-read-out-of-order-after-a-cut.md) and [a name with two owners](bug-a-fifos-name-was-freed-behind-a-silent-standby.md). These were looked at and left:
+
+| seeds | what is known |
+| --- | --- |
+| 30014004374, 33014001831, 1012001437 | A move waits over 5 s while a third node is dead or paused. In the first two an earlier move of the process has yet to settle. Moves are the commonest failure under a longer `give-up`. |
+| 30012000142, 30015013547 | A node is drained and stopped while another is cut off, and a call then gets `Lost`. |
+| 14030386 | A sealed move whose process has news gives its target 200 ms, and the answer takes longer. |
+| 5012001427 | A straggler gets `Lost` 22 s after it was given up, having read in between. The checker may be wrong. |
+| 40012001058, 40012001858 | Behind a queue the mesh gives no node up for a wrong MTU, so an idle standby there is never replaced. |
