@@ -319,7 +319,7 @@ The target was five late or needless errors in 100,000 seeds, known failures inc
 | All | | 70,600 | 0 | 14 | 5 | 8 | 62 |
 
 Of the 62, 45 are [new names that wait for a lease](bug-new-names-wait-for-a-lease.md). Eight of the nine failures under faults that last are among the 100 seeds with a queue. In four of those a call or a move still waited after 30 to 60 s, when the run was ended.
-None of the 27 was traced. A seed of 48 nodes takes a second of a core, so a tenth of 100,000 would take three hours of one.
+Only two of the 27 were traced. A seed of 48 nodes takes a second of a core, so a tenth of 100,000 would take three hours of one.
 
 Earlier sweeps of that day led to [three fixes](bug-three-seeds-of-a-wide-sweep.md) and [a fourth](bug-a-cut-off-holder-took-its-stream-back.md). They also had two wrong answers, which are open:
 [a loan out of order](bug-a-loan-is-read-out-of-order-after-a-cut.md) and [a name with two owners](bug-a-fifos-name-was-freed-behind-a-silent-standby.md). These were looked at and left:
@@ -327,6 +327,7 @@ Earlier sweeps of that day led to [three fixes](bug-three-seeds-of-a-wide-sweep.
 | seeds | what is known |
 | --- | --- |
 | 30014004374, 33014001831, 1012001437 | A move waits over 5 s while a third node is dead or paused. In the first two an earlier move of the process has yet to settle. Moves are the commonest failure under a longer `give-up`. |
+| 30016002143, 30016009739 | Two waits add up. The earlier move settles only when a dead third node is reported, after 4.4 s. The next then waits 2 s more before it is refused as busy. To count those 2 s from its request should cure that; it was not tried. |
 | 30012000142, 30015013547 | A node is drained and stopped while another is cut off, and a call then gets `Lost`. |
 | 14030386 | A sealed move whose process has news gives its target 200 ms, and the answer takes longer. |
 | 5012001427 | A straggler gets `Lost` 22 s after it was given up, having read in between. The checker may be wrong. |
