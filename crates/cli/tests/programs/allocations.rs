@@ -60,6 +60,18 @@ fn starts_moves_and_drains_keep_to_the_nodes() {
     assert_eq!(job.finish().expect(0, &[]), "cbb\n");
 }
 
+/// The roster lists a node for a while after its death. One stage is sure to be sent there.
+#[test]
+fn a_stage_whose_chosen_node_has_just_died_starts_on_another_of_its_list() {
+    let rig = Rig::new();
+    let mut run = rig.command("run --verbose --nodes n1,n2");
+    run.env("DRIFTLINE_SOCKET", "cluster/sockets/n0.clients").arg("echo whole | cat");
+    rig.signal_node("n1", Signal::KILL);
+    let job = Job::start(&mut run);
+    job.await_said(&["started on n2"], 2);
+    assert_eq!(job.finish().expect(0, &[]), "whole\n");
+}
+
 #[test]
 fn churn_workers_jobs_and_inner_lines_keep_to_them_too() {
     let rig = Rig::new();
