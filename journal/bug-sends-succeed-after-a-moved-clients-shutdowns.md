@@ -16,6 +16,6 @@ And the kernel tells of a peer's shutdown for reading only by waking a writer. U
 
 **Fix.** A direction that is over counts as idle. A Unix socket that has no room is looked at every 200 ms, on either side. All nine cases of the script now give `EPIPE` at the first send.
 
-**What remains.** Nothing probes a `SOCK_SEQPACKET` socket without sending, so its first message after such a shutdown still succeeds.
+**The same mistake elsewhere.** A `SOCK_SEQPACKET` socket was never probed, since an empty message would be sent. It is now probed by a message at an address that cannot be read: the kernel gives `EPIPE` before it would give `EFAULT`. Test: `nor_can_it_send_a_message_after_that`.
 
 **Cost.** Five looks a second for a carried Unix connection whose reader is behind.

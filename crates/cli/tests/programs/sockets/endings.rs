@@ -3,11 +3,15 @@
 use std::fs;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::time::Duration;
 
-use rustix::net::SendFlags;
+use rustix::net::{
+    AddressFamily, SendFlags, SocketAddrUnix, SocketType, accept, bind, listen, socket,
+};
 use rustix::process::Signal;
 
 use super::cluster;
@@ -364,4 +368,29 @@ fn a_unix_server_cannot_send_after_its_clients_two_shutdowns() {
 #[test]
 fn nor_after_a_shutdown_for_reading_over_many_unread_bytes() {
     a_unix_servers_sends_come_to_fail(100_000, "[socket.SHUT_RD]");
+}
+
+#[test]
+fn nor_can_it_send_a_message_after_that() {
+    let (rig, path) = (rig(), "messages.sock");
+    let listener = socket(AddressFamily::UNIX, SocketType::SEQPACKET, None).unwrap();
+    bind(&listener, &SocketAddrUnix::new(rig.path().join(path)).unwrap()).unwrap();
+    fs::set_permissions(rig.path().join(path), fs::Permissions::from_mode(0o777)).unwrap();
+    listen(&listener, 1).unwrap();
+    let program = format!(
+        "it = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET); it.connect('{path}'); pause()
+it.shutdown(socket.SHUT_RD); pause()"
+    );
+    let (mut job, _unused) = start_with(&rig, "", &program);
+    let server = accept(&listener).unwrap();
+    rig.ok(&rig.move_command(CLIENT));
+    job.feed(b"\n");
+    assert_eq!(job.read_line(), "paused");
+    eventually("a send would fail", || {
+        // SAFETY: the kernel checks the address, so nothing is sent.
+        unsafe { libc::send(server.as_raw_fd(), std::ptr::null(), 1, libc::MSG_NOSIGNAL) };
+        io::Error::last_os_error().kind() == io::ErrorKind::BrokenPipe
+    });
+    job.feed(b"\n");
+    job.finish().expect(0, &[]);
 }

@@ -29,7 +29,7 @@ use super::records::{self, Decoder, Kind, Piece};
 use super::socket::Socket;
 use crate::hosted::deadline::Deadline;
 use crate::protocol::leash::Connections;
-use crate::sockets::socket_calls::{Ends, cookie, readiness, refuses_bytes};
+use crate::sockets::socket_calls::{Ends, cookie, readiness};
 
 /// A read that waits counts as full, so an idle connection asks for little.
 const READ_BYTES_MIN: usize = 8 << 10;
@@ -462,9 +462,9 @@ impl Relay {
     fn send(&mut self, socket: &Socket, ready: PollFlags) {
         let is_declared = self.is_declared();
         let Self { to_socket, to_stream, .. } = self;
-        let has_stopped = || socket.is_unix && to_socket.pieces.is_empty() && refuses_bytes(socket);
-        to_socket.is_refused |=
-            !to_socket.is_shut && (ready.contains(PollFlags::HUP) || has_stopped());
+        to_socket.is_refused |= !to_socket.is_shut && ready.contains(PollFlags::HUP);
+        let is_idle = to_socket.pieces.is_empty() && !to_socket.is_shut && !to_socket.is_refused;
+        let mut failure = (is_idle && socket.is_unix).then(|| socket.probe()).flatten();
         while !to_socket.is_refused
             && let Some(piece) = to_socket.pieces.front_mut()
         {
@@ -482,14 +482,15 @@ impl Relay {
                     to_stream.discarded = None;
                 }
                 Err(Errno::AGAIN) => break,
-                Err(error) => {
-                    to_socket.is_refused = true;
-                    to_stream.was_reset |= error != Errno::PIPE;
-                    if socket.has_messages && error != Errno::PIPE {
-                        // No end would ever be read from it.
-                        (to_stream.ending, self.is_lost) = (Some(Ending::Reset), true);
-                    }
-                }
+                Err(error) => (failure, to_socket.is_refused) = (Some(error), true),
+            }
+        }
+        if let Some(error) = failure {
+            to_socket.is_refused = true;
+            to_stream.was_reset |= error != Errno::PIPE;
+            if socket.has_messages && error != Errno::PIPE {
+                // No end would ever be read from it.
+                (to_stream.ending, self.is_lost) = (Some(Ending::Reset), true);
             }
         }
         if to_socket.is_refused {

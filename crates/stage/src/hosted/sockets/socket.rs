@@ -2,7 +2,7 @@
 
 use std::io::{IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 use rustix::event::PollFlags;
@@ -19,8 +19,8 @@ use rustix::net::{
 use super::records::{Kind, Piece};
 use super::unread::Unread;
 use crate::sockets::socket_calls::{
-    expects_seal, is_at_mark, readiness, seal_ahead, seal_of, set_number, state, tcp_info,
-    unacknowledged_bytes,
+    expects_seal, is_at_mark, readiness, refuses_bytes, seal_ahead, seal_of, set_number, state,
+    tcp_info, unacknowledged_bytes,
 };
 use crate::sockets::{has_peer_closed, is_peer_blocked};
 
@@ -108,6 +108,19 @@ impl Socket {
         let mut extras = SendAncillaryBuffer::new(&mut space);
         self.sender.map(|sender| extras.push(SendAncillaryMessage::ScmCredentials(sender)));
         sendmsg(self, &[IoSlice::new(&piece.data)], &mut extras, flags)
+    }
+
+    /// For a Unix socket: the error that a send would get. An empty message would be sent, so that is probed by one
+    /// which cannot be read. The kernel looks at the connection first.
+    pub fn probe(&self) -> Option<Errno> {
+        if !self.has_messages {
+            return refuses_bytes(self).then_some(Errno::PIPE);
+        }
+        let flags = libc::MSG_DONTWAIT | libc::MSG_NOSIGNAL;
+        // SAFETY: the kernel checks the address.
+        unsafe { libc::send(self.file.as_raw_fd(), std::ptr::null(), 1, flags) };
+        Errno::from_io_error(&std::io::Error::last_os_error())
+            .filter(|it| [Errno::PIPE, Errno::CONNRESET].contains(it))
     }
 
     /// `None` at the end. The socket must have been found to be `ready` for reading: a read ends before
