@@ -68,9 +68,17 @@ impl Shell {
         }
         let (prefix, rest) = leading_cd(line);
         let Some(mut stages) = self.split_pipeline(rest)? else { return Ok(whole) };
-        // Each stage changes its own directory, and the first alone says if that fails.
+        // Each stage changes its own directory, and the first alone says if that fails. But one that is there now can
+        // only have gone since the line began, which under a shell no stage would notice.
+        let word = prefix.trim_ascii().get(b"cd ".len()..).unwrap_or_default();
+        let path = match word.strip_prefix(b"~/").zip(env::var_os("HOME")) {
+            Some((below, home)) => Path::new(&home).join(OsStr::from_bytes(below)),
+            None => OsStr::from_bytes(word).into(),
+        };
+        let later: &[u8] =
+            if path.join(".").is_dir() { b" || exit 125 &&" } else { b" 2>/dev/null &&" };
         for (index, stage) in stages.iter_mut().enumerate().filter(|_| !prefix.is_empty()) {
-            let and: &[u8] = if index == 0 { b"&&" } else { b" 2>/dev/null &&" };
+            let and: &[u8] = if index == 0 { b"&&" } else { later };
             *stage = [prefix, and, stage].concat();
         }
         Ok(Parsed::Stages(stages.into_iter().map(OsString::from_vec).collect()))
@@ -247,6 +255,31 @@ mod tests {
         }
         assert_eq!(stages("a | b # c | d").unwrap(), ["a", "b # c | d"]);
         assert_eq!(stages("a || b; c").unwrap(), ["a || b; c"]);
+    }
+
+    /// Runs the stages one after the other, as if the second's node were slow, and returns what that one has done.
+    fn late_stage(word: &str, first: &str) -> Output {
+        let top = tempfile::tempdir().unwrap();
+        ["old", "new"].iter().for_each(|it| std::fs::create_dir(top.path().join(it)).unwrap());
+        std::os::unix::fs::symlink("old", top.path().join("link")).unwrap();
+        let line = format!("cd {}/{word} && {first} | pwd -P", top.path().display());
+        let run = |it: String| Command::new("sh").args(["-c", &it]).output().unwrap();
+        Vec::from_iter(stages(&line).unwrap().into_iter().map(run)).remove(1)
+    }
+
+    #[test]
+    fn a_stage_whose_directory_has_gone_since_the_start_says_so() {
+        let late = late_stage("old", "mv ../old ../gone");
+        assert!(late.status.code() == Some(125) && !late.stderr.is_empty(), "{late:?}");
+    }
+
+    /// Expected to fail: each stage follows the link for itself.
+    #[test]
+    #[should_panic(expected = "/new")]
+    fn stages_share_a_directory_whose_link_is_switched_as_they_start() {
+        let directory =
+            String::from_utf8(late_stage("link", "ln -sfn new ../link").stdout).unwrap();
+        assert!(directory.ends_with("/old\n"), "{directory}");
     }
 
     #[test]
