@@ -14,5 +14,5 @@ Status: partly fixed
 | The loader warns of the preloaded library in a process that another stage's server starts, as `sccache` does. | The library's path exists only in its own stage. | Open. |
 | `run` failed if its caller ignored `SIGCHLD`. | The status of the child that checks the syntax was lost. | Fixed: `callers::its_caller_may_ignore_sigchld`. |
 | A line died of `SIGPIPE` though its FIFO's reader had come back. | `run` took the reader's leaving for final. | Fixed, unless writes are buffered: `closings::a_fifo_whose_reader_has_come_back_takes_more`. |
-| An ordinary user's `cp -p f /dev/stdout` copies the bytes, and then fails. | An output is a FUSE file of root's, where a pipe would be the user's. | Open, with no fix tried. Expected to fail: `callers::an_ordinary_user_can_copy_a_file_with_its_mode_to_stdout`. |
+| An ordinary user's `cp -p f /dev/stdout` copies the bytes, and then fails. | An output is a FUSE file of root's, where a pipe would be the user's. | Left open at first. A stream on a root node now shows its user as its owner: `callers::an_ordinary_user_can_copy_a_file_with_its_mode_to_stdout`. |
 | A write with `RWF_NOWAIT` fails with `EOPNOTSUPP`. | The kernel refuses that flag before it asks FUSE. | Open, with no fix tried. Expected to fail: `callers::a_write_can_ask_not_to_wait`. |

@@ -28,3 +28,6 @@ To have the door ask at every end would have been exact too, and would have cost
 **The tests** pause the warden, so that the program exits in the freeze. Two of the three fail without the fixes. The one for the last row passes without them too, as that move is mostly refused for an exit; no test stages the first row.
 
 **Cost.** A client on the libraries that calls a service's listener gets `WriterLost` after the answer if the worker has forfeited bytes. `Input` has a new field in protocol 51.
+
+**A sixth cause** was found by an independent test of that fix: 22 of about 2,050 clients that had shut down for writing still got a clean end. The warden took the bytes for left only if the pipe had no reader, and the helper that copies pipes for a move is one.
+It now looks whether any process of the program has the pipe. No test in the repository stages that moment.

@@ -226,9 +226,7 @@ fn a_program_can_make_a_pid_namespace() {
     assert_as_with_bash(&Rig::new(), &STRICT, &["$R 'unshare -pf true'; echo $?"]);
 }
 
-/// Expected to fail: it looks like `cat rows >>rows`, which would never end.
 #[test]
-#[should_panic(expected = "driftline run: ")]
 fn a_line_can_append_to_a_file_that_it_has_finished_reading() {
     assert_as_with_bash(
         &Rig::new(),
@@ -424,9 +422,7 @@ fn so_does_one_in_a_script() {
     abort_a_pipeline("sh abort");
 }
 
-/// Expected to fail: the output is a file of root's.
 #[test]
-#[should_panic(expected = "preserving")]
 fn an_ordinary_user_can_copy_a_file_with_its_mode_to_stdout() {
     let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 3 --users everyone"));
     let script = format!("{} run 'cp -p /etc/passwd /dev/stdout | cat'", driftline_as_nobody(&rig));

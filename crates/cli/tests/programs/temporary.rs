@@ -249,3 +249,15 @@ fn a_worker_cannot_have_its_callers_directory_unless_that_is_shared() {
     job.signal(rustix::process::Signal::TERM);
     job.finish();
 }
+
+/// Expected to fail: the kernel knows the opening only by the name that has gone.
+#[test]
+#[should_panic(expected = "stays on")]
+fn a_stage_moves_with_an_open_file_that_has_only_another_name_left() {
+    let rig = Rig::new();
+    let mut job = rig.start("--tmp=own", "cd $TMPDIR; exec 3>a; ln a b; rm a; echo; read; rm b");
+    job.read_line();
+    let moved = rig.run(&rig.move_command("cd "));
+    job.finish();
+    assert!(moved.status.success(), "{}", crate::sandbox::text(&moved.stderr));
+}

@@ -18,6 +18,7 @@ use super::reads::Reads;
 use super::scratch::Scratch;
 use super::sight::Sight;
 use super::stdin_file::Stdin;
+use crate::moving::holdings::field;
 use crate::protocol::leash::FromWarden;
 use crate::supervisor::Warden;
 use crate::{Activity, Change, OutputFile, Plan};
@@ -36,6 +37,8 @@ pub(crate) struct Observer {
     /// Those that this machine has.
     outputs: Vec<OutputFile>,
     output_uses: Option<Reads>,
+    /// A write may return before its bytes show in those: another stage or another machine's cache lies between.
+    are_outputs_late: bool,
     /// The program has made no write to its streams on this node.
     awaits_first_write: bool,
     /// Nor has it on any other, so it finds in the `outputs` what it would under a shell.
@@ -68,14 +71,15 @@ impl Warden {
             .with_file_rights(|| wanted.output_files.iter().filter(is_here).cloned().collect());
         let needs_log = !outputs.is_empty();
         let log = scratch.filter(|_| needs_log).map(Scratch::file_log);
+        let sight = Sight::new(plan, &self.paths)?;
+        let is_remote =
+            |file: &OutputFile| sight.iter().any(|it| !it.is_callers(file.path.as_ref()));
         self.observer = Observer {
             file_calls: wanted.writes.then(FileCalls::default),
             is_anchored: plan.anchor(&self.paths).is_some(),
             log: log.map(FileLog::mount).transpose()?,
-            fifo_waits: scratch
-                .and(Sight::new(plan, &self.paths)?)
-                .as_ref()
-                .and_then(FifoWaits::new),
+            fifo_waits: scratch.and(sight.as_ref()).and_then(FifoWaits::new),
+            are_outputs_late: plan.place_in_pipeline.is_some() || outputs.iter().any(is_remote),
             output_uses: scratch.and_then(|_| self.watch_outputs(&outputs)),
             outputs,
             awaits_first_write: wanted.from_first_write,
@@ -87,20 +91,24 @@ impl Warden {
         Ok(())
     }
 
-    /// A thread is in a write. If the program has an output's file open, as in `cat f >>f`, it may read on.
+    /// A thread is in a write. If the program has an output's file open, as in `grep x f >>f`, it may read on.
+    /// One that has reached the end, as in `wc -l f >>f`, could read only this write's bytes, which is heard.
     pub(crate) fn before_write(&mut self) -> io::Result<()> {
         if !mem::take(&mut self.observer.awaits_first_write) {
             return Ok(());
         }
         self.report_activity()?;
         self.observer.are_outputs_current = false;
-        let mut open = Vec::new();
+        let Observer { outputs, output_uses, are_outputs_late, pending, .. } = &mut self.observer;
+        let hears_more = output_uses.is_some() && !*are_outputs_late;
+        let mut look = |link: PathBuf| {
+            let path = fs::read_link(&link).unwrap_or_default();
+            let may_read = |it: &&OutputFile| path == it.path && !(hears_more && is_at_end(&link));
+            pending.used_outputs.extend(outputs.iter().filter(may_read).map(|it| it.number));
+        };
         self.user.with_file_rights(|| {
-            self.cell.visit_processes(|pid| open.extend(open_files(pid, libc::S_IRUSR)));
+            self.cell.visit_processes(|pid| open_links(pid, libc::S_IRUSR).for_each(&mut look));
         });
-        let used =
-            self.observer.outputs.iter().filter(|it| open.iter().any(|path| *path == it.path));
-        self.observer.pending.used_outputs.extend(used.map(|it| it.number));
         Ok(())
     }
 
@@ -123,7 +131,14 @@ impl Warden {
         self.report_activity()?;
         self.observer.file_calls = None;
         let holds_stdin_file = matches!(self.stdin, Stdin::Open(_));
-        let has_left_input = self.plumbing.is_input_left_unread();
+        let has_left_input = self.plumbing.let_go_of_unread_input().is_some_and(|pipe| {
+            // That the pipe has a reader shows nothing, since a move opens it to copy its bytes.
+            let (is_it, mut is_held) = (|it: PathBuf| it == *pipe, false);
+            self.cell.visit_processes(|pid| {
+                is_held |= open_links(pid, libc::S_IRUSR).flat_map(fs::read_link).any(is_it);
+            });
+            !is_held
+        });
         self.tell(&FromWarden::Exited { status, is_killed, holds_stdin_file, has_left_input })
     }
 
@@ -228,9 +243,20 @@ fn is_inode(path: &Path, inode: u64) -> bool {
     path.metadata().is_ok_and(|found| found.is_file() && found.ino() == inode)
 }
 
+/// For a link in `/proc/PID/fd`.
+fn is_at_end(link: &Path) -> bool {
+    let info = fs::read_to_string(link.to_string_lossy().replace("/fd/", "/fdinfo/"));
+    let offset = info.ok().and_then(|it| field(&it, "pos:")?.parse().ok());
+    link.metadata().is_ok_and(|it| offset == Some(it.len()))
+}
+
 fn open_files(pid: i32, mode: u32) -> impl Iterator<Item = PathBuf> {
+    open_links(pid, mode).flat_map(fs::read_link).filter(|path| path.is_absolute())
+}
+
+fn open_links(pid: i32, mode: u32) -> impl Iterator<Item = PathBuf> {
     let links = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
     // The mode of such a link is that in which the file was opened.
     let wanted = links.filter(move |it| it.metadata().is_ok_and(|it| it.mode() & mode != 0));
-    wanted.flat_map(|link| fs::read_link(link.path())).filter(|path| path.is_absolute())
+    wanted.map(|link| link.path())
 }

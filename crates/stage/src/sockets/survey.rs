@@ -199,7 +199,7 @@ fn is_lone_sender(socket: &OwnedFd) -> bool {
 fn listens_here(name: &Name) -> String {
     format!(
         "listens on the Unix socket {name}, where callers look for it on this machine; a stream moves in \
-         $TMPDIR, or with `--listen-unix`"
+         the private $TMPDIR of `--tmp=own`, or with `--listen-unix`"
     )
 }
 

@@ -143,11 +143,11 @@ impl Plumbing {
         self.input_reader.iter().chain(&self.input_writer).any(has_bytes)
     }
 
-    /// Whether the pipe of standard input has bytes that no process can read any more.
-    pub fn is_input_left_unread(&mut self) -> bool {
-        let ours = self.input_reader.take();
-        let writer = ours.and_then(|it| reopen(&it, OFlags::WRONLY | OFlags::NONBLOCK).ok());
-        writer.iter().chain(&self.input_writer).any(|it| has_bytes(it) && is_broken(it))
+    /// For when the program has exited. Returns what `/proc` calls the pipe of standard input, if that has bytes.
+    pub fn let_go_of_unread_input(&mut self) -> Option<String> {
+        let name = self.has_unread_input().then(|| self.names[0].clone());
+        self.input_reader = None;
+        name
     }
 
     /// A copy of what is in each pipe, which stays there in case the move is called off.
