@@ -24,6 +24,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A loan is read out of order after a cut](bug-a-loan-is-read-out-of-order-after-a-cut.md)
 - [A FIFO's name was freed behind a silent standby](bug-a-fifos-name-was-freed-behind-a-silent-standby.md)
 - [A lock in a private `$TMPDIR` excludes nobody](bug-a-lock-in-a-private-tmpdir-excludes-nobody.md)
+- [An open file with only another name refuses a move](bug-a-file-with-only-another-name-refuses-a-move.md)
 
 ## Partly fixed
 
@@ -125,6 +126,8 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [The tries of many nodes added up at a slow machine](bug-tries-add-up-at-a-slow-machine.md)
 - [A server's failed child ended its connection cleanly](bug-a-failed-child-ended-its-connection-cleanly.md)
 - [After a move, `localhost` was another machine's server](bug-localhost-became-another-machines-server.md)
+- [A line was killed for a file that it had finished reading](bug-a-line-was-killed-for-a-file-that-it-had-read.md)
+- [A later stage lost its directory in silence](bug-a-later-stage-lost-its-directory-in-silence.md)
 
 ## Fixed
 
@@ -646,6 +649,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A recipe that lost its supervisor was not run again](bug-a-recipe-that-lost-its-supervisor-was-not-run-again.md)
 - [Sends succeed after a moved client's shutdowns](bug-sends-succeed-after-a-moved-clients-shutdowns.md)
 - [`wait` gave up with its own node](bug-wait-gave-up-with-its-own-node.md)
+- [A stage tried only one node of its list](bug-a-stage-tried-only-one-node-of-its-list.md)
 
 ## No defect
 
