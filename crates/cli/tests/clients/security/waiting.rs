@@ -15,6 +15,7 @@ use crate::rig::cause;
 crate::tests! {
     a_filter_passes_blocks_on_while_its_own_producers_wait,
     and_while_other_users_writes_wait,
+    known_issue_an_administrators_blocked_writes_keep_out_no_other,
     writes_that_come_during_a_freeze_are_still_bounded,
     connects_that_wait_leave_room_for_their_server,
     accepts_that_wait_leave_room_for_their_clients,
@@ -79,6 +80,24 @@ fn and_while_other_users_writes_wait() {
     let _readers = [63_000, 63_001, 63_002].map(stall);
     eventually("their writes wait", || (call_bytes(&rig) >= 19 * DATA_BYTES_MAX).then_some(()));
     run_a_pipeline(&rig, 2, 20 * DATA_BYTES_MAX);
+}
+
+fn known_issue_an_administrators_blocked_writes_keep_out_no_other() {
+    crate::rig::should_panic("the write is kept out", || {
+        let rig = Rig::with(USERS);
+        let (near, far) = (ROOT.node(&rig, 0), ROOT.node(&rig, 1));
+        let send = |name: &str| {
+            let to = near.open_fifo(name, Direction::Write).unwrap();
+            thread::spawn(move || to.send(&vec![1; DATA_BYTES_MAX]).ok());
+        };
+        (0..15).for_each(|it| send(&format!("unread-{it}")));
+        eventually("its writes wait", || (call_bytes(&rig) >= 15 * DATA_BYTES_MAX).then_some(()));
+        let (reader, (tell, told)) =
+            (far.open_fifo("read", Direction::Read).unwrap(), mpsc::channel());
+        thread::spawn(move || tell.send(reader.receive(1).is_ok()));
+        send("read");
+        assert_eq!(told.recv_timeout(Duration::from_secs(5)), Ok(true), "the write is kept out");
+    });
 }
 
 /// One of Bob's, which speaks the local API itself and can move.
