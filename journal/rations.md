@@ -28,7 +28,7 @@ The table has the rations at which work waits. "By reading" means that no test h
 | Claims that wait for memory | `core/reference` | Reads | Holds, by reading: each account has its own queues. |
 | A turn of the loop | `node/link/turn.rs`, `daemon/slice.rs` | Everything | Frames had no bound; [mended](bug-many-duplicates-aborted-a-node.md). Other work is bounded in steps, not in time. |
 | The turnstile | `node/daemon/turnstile.rs` | Moves | Broke 1; [mended](bug-slow-moves-held-all-others-up.md), but for the 3 s of one place. |
-| Admission, and deferred writes | `node/daemon/admission.rs` | New work on a strained node | Not tried. |
+| Admission, and deferred writes | `node/daemon/admission.rs` | New work on a strained node | Starves nothing, but knows no users. On a node with a quarter of a core, ten clients of one user flooded 400 sockets. Another's small write then took 0.64 s at the median and 1.6 s at most, and two moves up to 5.1 s. Beside one such client that was 0.013, 0.037 and 0.13 s. |
 | Calls in progress, and their pace | `node/clients` | A user's programs | Broke 1; mended for [blocked writes](bug-blocked-writes-kept-out-the-write-that-would-free-them.md), [connects](bug-waiting-connects-kept-their-server-from-accepting.md), [launchers](bug-launchers-starved-their-users-other-programs.md) and [arrivals](bug-clients-were-dropped-for-their-users-other-calls.md). A large call still [waits 2 s behind stalled ones](bug-writers-that-paused-in-large-calls-were-dropped.md). |
 | The budget of packets, and credit | `transport` | Every channel | Has a part each for near, slow, new and silent peers; see [the budget](one-budget-for-a-node.md). |
 | The bucket of probes | `mesh/budget.rs` | Probes | Broke 2; [mended](bug-suspicions-outlasted-a-brief-partition.md). |

@@ -3,41 +3,38 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::mem::take;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::seat::Seat;
-use crate::id::{Id, NodeId, ReferenceId};
+use crate::id::ReferenceId;
 use crate::limits::FEW_SEATS;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Seats {
-    /// All of them, until there are more than `FEW_SEATS`.
-    few: Vec<(ReferenceId, Seat)>,
+    /// All of them, but for the writers' once there are more than `FEW_SEATS`.
+    listed: Vec<(ReferenceId, Seat)>,
     many: Option<Box<Many>>,
     /// How many are of the reading end.
     reading: usize,
 }
 
-/// A list would move thousands of seats for each that comes or goes.
+/// A list would move thousands of writers' seats for each that comes or goes. The readers' stay in it, since a
+/// tree takes several times as long to look over.
 #[derive(Clone, Debug, Default)]
 struct Many {
-    /// By whether they are of the writing end, and then by reference.
-    seats: BTreeMap<(bool, ReferenceId), Seat>,
+    writers: BTreeMap<ReferenceId, Seat>,
     looks: Cell<u64>,
 }
-
-const LEAST: ReferenceId = ReferenceId(Id { birth: NodeId(0), serial: 0 });
 
 impl Seats {
     /// Begins to load as many as most inboxes have.
     pub fn prefetch(&self) {
-        driftline_locality::prefetch_first(&self.few, 2);
+        driftline_locality::prefetch_first(&self.listed, 2);
     }
 
     pub fn len(&self) -> usize {
-        self.many.as_ref().map_or(self.few.len(), |many| many.seats.len())
+        self.listed.len() + self.many.as_ref().map_or(0, |many| many.writers.len())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -51,8 +48,8 @@ impl Seats {
 
     /// They are, unless they were decoded from what a faulty peer sent.
     pub fn are_in_order(&self) -> bool {
-        let Some((readers, writers)) = self.few.split_at_checked(self.reading) else {
-            return self.many.is_some();
+        let Some((readers, writers)) = self.listed.split_at_checked(self.reading) else {
+            return false;
         };
         [readers, writers].iter().all(|end| end.is_sorted_by(|(a, _), (b, _)| a < b))
             && readers.iter().all(|(_, seat)| seat.reading().is_some())
@@ -60,67 +57,67 @@ impl Seats {
     }
 
     pub fn get(&self, id: ReferenceId) -> Option<&Seat> {
-        match &self.many {
-            Some(many) => many.seats.get(&many.key(id)),
-            None => self.find(id).map(|at| &self.few[at].1),
+        match self.find(id) {
+            Some(at) => Some(&self.listed[at].1),
+            None => self.many.as_ref()?.writers.get(&id),
         }
     }
 
     pub fn get_mut(&mut self, id: ReferenceId) -> Option<&mut Seat> {
-        let at = if self.many.is_none() { self.find(id)? } else { 0 };
-        match &mut self.many {
-            Some(many) => many.seats.get_mut(&many.key(id)),
-            None => Some(&mut self.few[at].1),
+        match self.find(id) {
+            Some(at) => Some(&mut self.listed[at].1),
+            None => self.many.as_mut()?.writers.get_mut(&id),
         }
     }
 
     pub fn insert(&mut self, id: ReferenceId, seat: Seat) {
         self.remove(id);
-        let (reading, writes) = (self.reading, seat.writing().is_some());
-        self.reading += usize::from(!writes);
-        if let Some(many) = &mut self.many {
-            many.seats.insert((writes, id), seat);
+        let writes = seat.writing().is_some();
+        if let Some(many) = self.many.as_mut().filter(|_| writes) {
+            many.writers.insert(id, seat);
             return;
         }
-        let (readers, writers) = self.few.split_at(reading);
-        let (end, start) = if writes { (writers, reading) } else { (readers, 0) };
+        let (readers, writers) = self.listed.split_at(self.reading);
+        let (end, start) = if writes { (writers, self.reading) } else { (readers, 0) };
         let (Ok(at) | Err(at)) = place(end, id);
+        self.count_looks(end.len() - at);
         // Most inboxes have two.
-        if self.few.len() < 4 {
-            self.few.reserve_exact(if self.few.is_empty() { 2 } else { 1 });
+        if self.listed.len() < 4 {
+            self.listed.reserve_exact(if self.listed.is_empty() { 2 } else { 1 });
         }
-        self.few.insert(start + at, (id, seat));
+        self.reading += usize::from(!writes);
+        self.listed.insert(start + at, (id, seat));
         self.index_if_many();
     }
 
     pub fn remove(&mut self, id: ReferenceId) -> Option<Seat> {
-        let seat = match &mut self.many {
-            Some(many) => many.seats.remove(&many.key(id))?,
-            None => self.few.remove(self.find(id)?).1,
-        };
-        self.reading -= usize::from(seat.reading().is_some());
-        Some(seat)
+        let Some(at) = self.find(id) else { return self.many.as_mut()?.writers.remove(&id) };
+        self.count_looks(self.listed.len() - at);
+        self.reading -= usize::from(at < self.reading);
+        Some(self.listed.remove(at).1)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (ReferenceId, &Seat)> {
-        self.iter_from(false)
+        self.of_reading_end().chain(self.of_writing_end())
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (ReferenceId, &mut Seat)> {
-        let many = self.many.iter_mut().flat_map(|many| {
-            many.looks.update(|it| it + many.seats.len() as u64);
-            many.seats.iter_mut().map(|(&(_, id), seat)| (id, seat))
-        });
-        self.few.iter_mut().map(|(id, seat)| (*id, seat)).chain(many)
+        self.count_looks(self.len());
+        let many = self.many.iter_mut().flat_map(|many| &mut many.writers);
+        let listed = self.listed.iter_mut().map(|(id, seat)| (*id, seat));
+        listed.chain(many.map(|(id, seat)| (*id, seat)))
     }
 
     /// Those of the readers and of the stragglers.
     pub fn of_reading_end(&self) -> impl Iterator<Item = (ReferenceId, &Seat)> {
-        self.iter().take(self.reading)
+        let readers = self.listed.iter().take(self.reading).map(|(id, seat)| (*id, seat));
+        readers.inspect(|_| self.count_looks(1))
     }
 
     pub fn of_writing_end(&self) -> impl Iterator<Item = (ReferenceId, &Seat)> {
-        self.iter_from(true)
+        let many = self.many.iter().flat_map(|many| &many.writers).inspect(|_| self.count_looks(1));
+        let listed = self.listed.iter().skip(self.reading).map(|(id, seat)| (*id, seat));
+        listed.chain(many.map(|(id, seat)| (*id, seat)))
     }
 
     pub fn keys(&self) -> impl Iterator<Item = ReferenceId> {
@@ -135,35 +132,20 @@ impl Seats {
         self.iter_mut().map(|(_, seat)| seat)
     }
 
-    fn iter_from(&self, writers: bool) -> impl Iterator<Item = (ReferenceId, &Seat)> {
-        let mut few = self.few.iter().skip(if writers { self.reading } else { 0 });
-        let mut many = self.many.as_ref().map(|it| (it.seats.range((writers, LEAST)..), &it.looks));
-        std::iter::from_fn(move || match &mut many {
-            None => few.next().map(|(id, seat)| (*id, seat)),
-            Some((seats, looks)) => {
-                looks.update(|it| it + 1);
-                seats.next().map(|(&(_, id), seat)| (id, seat))
-            }
-        })
+    fn count_looks(&self, looks: usize) {
+        self.many.iter().for_each(|many| many.looks.update(|it| it + looks as u64));
     }
 
     fn index_if_many(&mut self) {
-        if self.few.len() > FEW_SEATS && self.are_in_order() {
-            let few = take(&mut self.few).into_iter();
-            let seats = few.map(|(id, seat)| ((seat.writing().is_some(), id), seat)).collect();
-            self.many = Some(Box::new(Many { seats, ..Many::default() }));
+        if self.many.is_none() && self.listed.len() > FEW_SEATS && self.are_in_order() {
+            let writers = self.listed.drain(self.reading..).collect();
+            self.many = Some(Box::new(Many { writers, ..Many::default() }));
         }
     }
 
     fn find(&self, id: ReferenceId) -> Option<usize> {
-        let (readers, writers) = self.few.split_at(self.reading);
+        let (readers, writers) = self.listed.split_at(self.reading);
         place(readers, id).ok().or_else(|| Some(self.reading + place(writers, id).ok()?))
-    }
-}
-
-impl Many {
-    fn key(&self, id: ReferenceId) -> (bool, ReferenceId) {
-        (!self.seats.contains_key(&(false, id)), id)
     }
 }
 
@@ -192,7 +174,7 @@ impl Serialize for Seats {
 impl<'de> Deserialize<'de> for Seats {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let listed = listed::Seats::deserialize(deserializer)?;
-        let mut seats = Self { few: listed.seats, many: None, reading: listed.reading };
+        let mut seats = Self { listed: listed.seats, many: None, reading: listed.reading };
         seats.index_if_many();
         Ok(seats)
     }
@@ -202,6 +184,7 @@ impl<'de> Deserialize<'de> for Seats {
 mod tests {
     use super::*;
     use crate::call::Direction;
+    use crate::id::{Id, NodeId};
 
     #[test]
     fn many_are_found_ordered_and_sent_as_a_few_are() {
