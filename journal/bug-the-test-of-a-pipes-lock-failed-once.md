@@ -15,3 +15,5 @@ Status: open
 **Guesses.** None of those runs had the rest of the lane beside it, whose tests share the same user ids. Several bugs that could change a moved program's output have also been fixed since.
 
 **Beside its lane** it then passed 100 runs of 100, shortly after `2ad7e6d9`. That was on six cores, while the first third of the lane's tests ran, four at a time.
+
+**Crowded,** with 14 copies at a time on seven cores, it passed 84 runs of 84, shortly before `94ac6d93`.

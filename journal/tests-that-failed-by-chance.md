@@ -36,3 +36,30 @@ Each row counts runs of the code of its hour, so they are of several commits.
 `timed`, `benches`, `narrow` and the audit did not run: their deadlines mean nothing on shared cores. So few runs cannot rule out a test that fails once in twenty.
 
 `start_times::a_stage_fails_if_the_server_of_those_files_dies` failed in 1 of 64 crowded runs, as its stage said "Connection reset by peer" and not that its warden had gone. By reading, a send meets a reset if the dead warden had left orders unread, and only a broken pipe was recognised. Both are now.
+
+## A second hunt
+
+CI had then failed twice more, [for a twin's stack](bug-a-twins-stack-began-elsewhere.md) and [for a stranger's file](bug-a-stage-was-blamed-for-a-strangers-file.md). Both were bugs of the product that one test provoked in another, through `/proc`.
+No number of copies of the failing test would have shown either. So this time each test ran in a process and a network of its own, in random company, 18 to 22 at a time on seven cores.
+In the second row below, a loop also read their processes' command lines, environments and descriptors, as other tests and wardens do.
+
+| tests | runs | failed |
+| --- | --: | --: |
+| `programs`, `clients` and `end_to_end`, but for those of deadlines and two long ones | 1,386 | 0 |
+| Those of them that take under 12 s, `twin/memory` and four libraries | 2,972 | 2 |
+| 41 that were new or had just changed | 820 | 0 |
+| Five that had failed earlier, with that loop | 150 | 0 |
+| `programs sockets::` in one process, as in CI | 157 | 0 |
+
+| test | cause | change |
+| --- | --- | --- |
+| `state::what_criu_would_drop_keeps_a_program_where_it_is` | [A move dropped a lock](bug-a-lock-was-passed-over-in-the-machines-list.md) while other tests released theirs. | The product is fixed. |
+| `callers::run_dies_of_the_signal_that_has_ended_its_stages`, which hung | Its `SIGQUIT` came between the line's `echo` and its `exec`, and bash ignores that signal. | It waits until the program runs. |
+| `serve::a_stage_that_is_killed_while_its_program_cannot_start_leaves_nothing_behind`, by reading only | Another test's child could keep the file open on which it takes a lease. | `cp` makes the file. |
+
+The waits for a stage's placement, in the first table, have gone again: [`ps` was wrong](bug-a-stage-on-its-way-was-listed-as-running.md).
+
+**A mistake.** Two new unit tests opened 600 files. Each passed 20 times alone. In their whole binary, under a limit of 1,024, they failed a third test in 2 of 18 runs, most likely as it needs a descriptor in the lower half of the limit.
+Its child then spun for ever, and held the output open. They now open 240, that child dies with its test, and 60 of 60 runs passed.
+
+The tests of deadlines, the benches, the audit and the rehearsal were not hunted.
