@@ -49,12 +49,14 @@ In the second row below, a loop also read their processes' command lines, enviro
 | Those of them that take under 12 s, `twin/memory` and four libraries | 2,972 | 2 |
 | 41 that were new or had just changed | 820 | 0 |
 | Five that had failed earlier, with that loop | 150 | 0 |
+| 27 of names and upgrades, whose code had just changed | 324 | 1 |
 | `programs sockets::` in one process, as in CI | 157 | 0 |
 
 | test | cause | change |
 | --- | --- | --- |
 | `state::what_criu_would_drop_keeps_a_program_where_it_is` | [A move dropped a lock](bug-a-lock-was-passed-over-in-the-machines-list.md) while other tests released theirs. | The product is fixed. |
 | `callers::run_dies_of_the_signal_that_has_ended_its_stages`, which hung | Its `SIGQUIT` came between the line's `echo` and its `exec`, and bash ignores that signal. | It waits until the program runs. |
+| `given_up::a_silent_standby_does_not_keep_the_name_of_a_fifo_that_has_ended`, which hung | [A late claim takes a FIFO's ending back](bug-a-silent-standby-locked-an-ended-fifos-name.md). | See there. |
 | `serve::a_stage_that_is_killed_while_its_program_cannot_start_leaves_nothing_behind`, by reading only | Another test's child could keep the file open on which it takes a lease. | `cp` makes the file. |
 
 The waits for a stage's placement, in the first table, have gone again: [`ps` was wrong](bug-a-stage-on-its-way-was-listed-as-running.md).
