@@ -6,8 +6,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Open
 
-- [A twin's stack began elsewhere than its original's](bug-a-twins-stack-began-elsewhere.md)
-- [A stage was blamed for a stranger's file](bug-a-stage-was-blamed-for-a-strangers-file.md)
 - [A node of a dropped authority is still heard](bug-a-node-of-a-dropped-authority-is-still-heard.md)
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
 - [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
@@ -28,6 +26,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Partly fixed
 
+- [A silent standby locked the name of a FIFO that had ended](bug-a-silent-standby-locked-an-ended-fifos-name.md)
 - [A late peer passed for a silent one](bug-late-passed-for-silent.md)
 - [Eight seeds that fewer packets turned up](bug-eight-seeds-that-fewer-packets-turned-up.md)
 - [A call waited for a verdict in silence](bug-a-call-waited-for-a-verdict-in-silence.md)
@@ -131,8 +130,11 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Fixed
 
+- [A twin's stack began elsewhere than its original's](bug-a-twins-stack-began-elsewhere.md)
+- [A stage was blamed for a stranger's file](bug-a-stage-was-blamed-for-a-strangers-file.md)
+- [A lock was passed over in the machine's list, and a move dropped it](bug-a-lock-was-passed-over-in-the-machines-list.md)
+- [A stage on its way to its first node was listed as running](bug-a-stage-on-its-way-was-listed-as-running.md)
 - [A killed daemon kept its names](bug-a-killed-daemon-kept-its-names.md)
-- [A silent standby locked the name of a FIFO that had ended](bug-a-silent-standby-locked-an-ended-fifos-name.md)
 - [A partition left a node no buddy](bug-a-partition-left-a-node-no-buddy.md)
 - [A holder that was cut off took its stream back](bug-a-cut-off-holder-took-its-stream-back.md)
 - [Three causes from a wide sweep](bug-three-seeds-of-a-wide-sweep.md)
