@@ -21,3 +21,15 @@ To count simply from the first refusal would break the promise of 5 s: a try can
 **Fix.** The count from the arrival also holds while the door's node suspects another. The test then passed 120 of 120 such runs.
 
 **Cost.** While a node is suspected, a client that has waited for over 4 s behind busy workers is reset if they all exit.
+
+## And that one reset clients for a bystander
+
+**Found by** an independent test of that fix. Under a `give-up` of 60 s, a node with nothing of the service was paused. The server exited and was back in 0.5 s, and 9 or 10 of 30 clients that had come in between were reset, 4 s later, in the queue of the healthy successor.
+
+**Cause.** Any suspected node gave the next try a deadline, and nothing lifted it.
+
+**Fix.** A try that meets that deadline is made again without one, if the door has seen a connection accepted since the last refusal. Test: `services::exits::and_behind_its_successor_while_a_bystander_is_silent`.
+
+To set the deadline only after a slow refusal was not tried: a quick refusal does not show that the next try will meet no silent node.
+
+**Cost.** Such a client loses its place in the queue once. It is still reset if the successor serves only other doors' clients for all of those 4 s.

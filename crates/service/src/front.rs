@@ -21,7 +21,7 @@ use crate::courier::Courier;
 use crate::door::{Doors, InboundDoor, Kept, OutboundDoor, Route};
 use crate::protocol::Start;
 use crate::registry::{Order, Registry};
-use crate::replicas::{Entry, Replicas};
+use crate::replicas::{Entry, Lead, Replicas};
 use crate::store::Store;
 use crate::{CONTROLLER_KIND, COURIER_KIND, Services, stored_stderr};
 
@@ -153,9 +153,11 @@ impl Front for Services {
         let is_up =
             |name: &str| self.roster().is_some_and(|all| all.iter().any(|it| it.name == name));
         let works = |it: &&Entry| {
-            it.lead
-                .as_ref()
-                .is_some_and(|it| it.status.has_a_worker() && !it.status.lacks_a_door(is_up))
+            it.lead.as_ref().zip(it.live()).is_some_and(|(Lead { status, .. }, live)| {
+                status.has_a_worker()
+                    && !status.fails_to_start(live.spec.is_server)
+                    && !status.lacks_a_door(is_up)
+            })
         };
         replicas.iter().map(|it| it.1).filter(works).map(|it| it.desired().id).collect()
     }

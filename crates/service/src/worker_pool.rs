@@ -279,7 +279,10 @@ impl WorkerPool {
         };
         let at = worker.report.as_ref().map(|it| &it.status.node);
         // A client may be able to crash a program that runs for its connection. That must delay no other.
-        let is_early = !worker.was_ready || (self.is_server && worker.since.elapsed() < SHORT_LIFE);
+        let is_early = match self.is_server {
+            true => !worker.was_ready || worker.since.elapsed() < SHORT_LIFE,
+            false => !worker.is_ready(),
+        };
         let has_failed = at.is_none() || (ended.is_some() && is_early);
         let text = match (at, &ended) {
             (None, _) => format!("{who} could not start; is its user at a quota of processes?"),

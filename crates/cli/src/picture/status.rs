@@ -193,6 +193,9 @@ fn service_problems(services: &[Service], nodes: &[Node]) -> Vec<String> {
         None if working.contains(&service.desired.id) => None,
         None => Some("no worker known to be up, or a door down"),
         Some((_, status)) if !status.has_a_worker() => Some("no worker known to be up"),
+        Some((_, status)) if service.current().any(|it| status.fails_to_start(it.1.is_server)) => {
+            Some("workers that have lately failed to start")
+        }
         Some((_, status)) => {
             status.lacks_a_door(is_up).then_some("a door down on a node that is up")
         }

@@ -39,6 +39,12 @@ impl Vacancy {
             && self.deadline.is_none_or(|it| now + CONNECT_GAP < it)
     }
 
+    /// Says whether to try again. A worker that has accepted a connection since the last refusal is what this one
+    /// has waited for, and not the node that is missed.
+    pub fn on_timed_out(&mut self, accepted: u64) -> bool {
+        self.deadline.take_if(|_| accepted != self.accepted).is_some()
+    }
+
     /// That of the next try.
     pub fn timeout(&self, now: Instant) -> Option<Duration> {
         self.deadline.map(|it| it.saturating_duration_since(now))
@@ -59,5 +65,15 @@ mod tests {
         assert!(vacancy.on_refused(late + PATIENCE, 1, Some(arrived)));
         assert_eq!(vacancy.timeout(late), None);
         assert!(!Vacancy::new(arrived).on_refused(late, 0, Some(late)));
+    }
+
+    #[test]
+    fn a_missed_node_ends_a_try_only_if_no_worker_has_accepted_meanwhile() {
+        let now = Instant::now();
+        let mut vacancy = Vacancy::new(now);
+        assert!(vacancy.on_refused(now, 7, Some(now)) && !vacancy.on_timed_out(7));
+        assert_eq!(vacancy.timeout(now), Some(PATIENCE));
+        assert!(vacancy.on_timed_out(8));
+        assert_eq!(vacancy.timeout(now), None);
     }
 }

@@ -100,6 +100,10 @@ impl Visitor {
                 cx.set_timer(0, Instant::now() + CONNECT_GAP);
                 State::Connecting(Connecting { call: None, ..connecting })
             }
+            Err(CallError::TimedOut) if connecting.vacancy.on_timed_out(accepted) => {
+                cx.set_timer(0, Instant::now());
+                State::Connecting(Connecting { call: None, ..connecting })
+            }
             Err(CallError::BacklogFull | CallError::Overloaded | CallError::OverQuota(_)) => {
                 cx.set_timer(0, Instant::now() + CONNECT_GAP);
                 let crowded_out = Some(self.tally.crowded_out.clone());

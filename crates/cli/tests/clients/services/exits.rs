@@ -11,7 +11,10 @@ crate::tests! {
     a_background_task_keeps_its_streams_and_not_the_worker,
     and_a_retirement_waits_for_it,
     a_server_that_has_closed_its_port_is_not_healthy,
+    nor_is_a_command_that_cannot_start,
+    but_one_that_a_client_has_crashed_is,
     clients_wait_through_the_exits_of_a_server_that_limits_its_requests,
+    and_behind_its_successor_while_a_bystander_is_silent,
     a_server_that_exits_with_0_at_its_deadline_resets_half_an_answer,
     a_leader_without_followers_replaces_a_lost_worker,
     a_worker_that_was_given_up_retires_in_place_of_its_successor,
@@ -123,6 +126,31 @@ fn a_server_that_has_closed_its_port_is_not_healthy() {
     eventually("the problem", || ok(&rig, "status --json").find("no worker known to be up"));
 }
 
+fn nor_is_a_command_that_cannot_start() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let program = rig.0.dir().join("program");
+    let install = || std::os::unix::fs::symlink("/bin/echo", &program).unwrap();
+    install();
+    let door = serve_one(&rig, "", &[program.to_str().unwrap(), "hello"]);
+    assert_eq!(exchange(door, "").unwrap(), "hello\n");
+    fs::remove_file(&program).unwrap();
+    assert_eq!(exchange(door, ""), Err(ErrorKind::ConnectionReset));
+    await_workers(&rig, &["2 ready"]);
+    let status = ok(&rig, "status --json");
+    assert!(status.contains("lately failed to start: ~0/echo"), "{status}");
+    install();
+    assert_eq!(exchange(door, "").unwrap(), "hello\n");
+}
+
+fn but_one_that_a_client_has_crashed_is() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let door = serve_one(&rig, "", &["sh", "-c", "kill -KILL $$"]);
+    assert_eq!(exchange(door, ""), Err(ErrorKind::ConnectionReset));
+    await_workers(&rig, &["2 ready"]);
+    let status = ok(&rig, "status --json");
+    assert!(!status.contains("~0/echo"), "{status}");
+}
+
 /// The last of them waits for longer than a service may be without a worker.
 fn clients_wait_through_the_exits_of_a_server_that_limits_its_requests() {
     const LIMITED: &str = "
@@ -134,6 +162,37 @@ with listener.accept()[0] as client: time.sleep(1); client.sendall(client.recv(9
     let door = serve_one(&rig, "--port 8000", &["python3", "-c", LIMITED]);
     thread::scope(|scope| {
         for _ in 0..8 {
+            scope.spawn(|| assert_eq!(exchange(door, "hello").unwrap(), "hello"));
+        }
+    });
+}
+
+/// They come while the service has no worker, and the last is served long after the 4 s for which it may have none.
+fn and_behind_its_successor_while_a_bystander_is_silent() {
+    const SLOW: &str = "
+import socket, time
+time.sleep(0.5)
+listener = socket.create_server(('', 8000), backlog=1)
+while True:
+    with listener.accept()[0] as client:
+        order = client.recv(9)
+        if order == b'quit': break
+        time.sleep(0.3); client.sendall(order)
+";
+    let plan = Plan::new(4, env!("CARGO_BIN_EXE_driftline").into());
+    let plan = Plan { give_up: Duration::from_secs(600), ..plan };
+    let rig = Rig(Cluster::start_in(Some(Network::enter(Duration::ZERO).unwrap()), plan).unwrap());
+    let machine = super::partitions::Machine::with(&rig, &[0, 1, 2]);
+    let mut serve = machine
+        .command("serve --name echo -d --workers 1 --nodes n1 --listen n0=127.0.0.1:0 --port 8000");
+    let door = rig.run(0, serve.args(["--", "python3", "-c", SLOW])).finish();
+    let door = door.trim().parse().unwrap();
+    let _idle = rig.connected(0, 3, driftline_client::Framing::Bytes);
+    rig.0.pause(3);
+    eventually("the suspicion", || ok(&rig, "status --json").find("unreachable, so"));
+    assert_eq!(exchange(door, "quit").unwrap(), "");
+    thread::scope(|scope| {
+        for _ in 0..30 {
             scope.spawn(|| assert_eq!(exchange(door, "hello").unwrap(), "hello"));
         }
     });

@@ -173,6 +173,11 @@ impl Status {
         self.workers.iter().any(|it| it.is_ready && !it.is_retiring)
     }
 
+    /// A server is ready once it listens, but any other worker is before it has tried its command.
+    pub fn fails_to_start(&self, is_server: bool) -> bool {
+        !is_server && self.failures > 0
+    }
+
     /// Whether a door is down though its node `is_up`.
     pub fn lacks_a_door(&self, is_up: impl Fn(&str) -> bool) -> bool {
         let is_down =
