@@ -87,6 +87,8 @@ pub enum Input {
         target: NodeId,
         tag: u64,
         overlap: Overlap,
+        /// It is no work that could go elsewhere, but serves what the target has already. A drain still keeps it out.
+        passes_cordon: bool,
     },
     /// After `Effect::Approach`: what the target needs to begin with, while the process still runs.
     Forerunner {

@@ -24,6 +24,8 @@ use crate::users::Owner;
 
 /// The kind of the process that stands for one TCP connection at a door.
 pub const CONNECTION_KIND: &str = "connection";
+/// The kind of the process that keeps a service's copy and its doors on one node.
+pub const CONTROLLER_KIND: &str = "controller";
 
 /// Loads what the node's last run has left, and registers the kinds of program.
 pub type Start = fn(Setup, &mut Programs) -> Rc<dyn Front>;

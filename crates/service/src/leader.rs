@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use driftline_arbiter::complain;
-use driftline_core::{CallError, CallId, Descriptor, Framing, NodeId, Reply, Request};
+use driftline_core::{CallError, CallId, Descriptor, Duty, Framing, NodeId, Reply, Request};
 use driftline_node::Identity;
 use driftline_node::program::{Context, Launch};
 use serde::Serialize;
@@ -27,7 +27,7 @@ use super::replicas::Lead;
 use super::worker::RECONNECT_GAP;
 use super::worker_pool::{End, WorkerPool};
 use super::{
-    Definition, Desired, DoorStatus, Edition, Key, LogLine, Purge, Services, Status, Step,
+    Definition, Desired, DoorStatus, Edition, Key, LogLine, Purge, Services, Spec, Status, Step,
     WORKER_KIND, WorkerSpec,
 };
 
@@ -462,6 +462,7 @@ impl Leader {
             return false;
         }
         let recruit = self.followers.next_recruit((spec, own), roster, &mut self.placement);
+        let recruit = recruit.or_else(|| self.next_cordoned_recruit((spec, own), roster));
         if let Some(node) =
             recruit.filter(|_| !is_recruiting && self.resting_until <= Instant::now())
         {
@@ -473,6 +474,23 @@ impl Leader {
             self.send(cx, socket, &ToFollower::Released);
         }
         has_enough
+    }
+
+    /// No other node can have its door, so to that door's controller a cordoned node is open.
+    fn next_cordoned_recruit(
+        &mut self,
+        (spec, own): (&Spec, &ControllerReport),
+        roster: &[Identity],
+    ) -> Option<NodeId> {
+        let has_one = |node| {
+            let mut sockets = self.followers.sockets().into_iter();
+            node == own.node || sockets.any(|it| self.followers.node_of(it) == Some(node))
+        };
+        let has_door = |it: &&Identity| spec.doors.iter().any(|door| door.node == it.name);
+        let cordoned = roster.iter().filter(|it| it.duty == Duty::Cordoned).filter(has_door);
+        let lacking = cordoned.filter(|it| !has_one(it.id));
+        let opened = Vec::from_iter(lacking.map(|it| Identity { duty: Duty::Open, ..it.clone() }));
+        self.placement.choose(opened.iter(), |_| ())
     }
 
     fn keep_workers(&mut self, cx: &mut Context, info: &ServiceInfo, desired: u32) {

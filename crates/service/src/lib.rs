@@ -63,7 +63,7 @@ pub use self::worker_pool::SHORT_LIFE;
 /// A client creates a service by launching this kind on one of its homes with [`creation`], and then on the
 /// others with [`joining`]. It gives each the writing end of a pipe, which is closed once the register has
 /// confirmed the copy, or the controller has said why it cannot run.
-pub const CONTROLLER_KIND: &str = "controller";
+pub const CONTROLLER_KIND: &str = driftline_node::front::CONTROLLER_KIND;
 
 /// A client brings an edition to a node's copy by launching this kind there, with [`delivery`].
 pub const COURIER_KIND: &str = "courier";

@@ -19,6 +19,8 @@ use super::{DoorState, DoorStatus, Services, Spec};
 use crate::door::{InboundDoor, Label, Route};
 
 const RETRY: Duration = Duration::from_millis(500);
+const ONLY_A_PEERS_WORD: &str =
+    ", and it takes no other node's word for one; make the service anew on its machine";
 
 pub(super) struct Ports {
     services: Rc<Services>,
@@ -181,7 +183,8 @@ impl Ports {
         mark: PathBuf,
     ) -> Result<(State, SocketAddr), String> {
         if is_privileged(address.port()) && !cx.tenants.users.is_admin(cx.owner) {
-            return Err(format!("port {} is for the node's administrators", address.port()));
+            let hint = cx.owner.peer().map_or("", |_| ONLY_A_PEERS_WORD);
+            return Err(format!("port {} is for the node's administrators{hint}", address.port()));
         }
         cx.tenants.check_place(cx.owner, 0)?;
         let kept = self.services.doors.kept.borrow_mut().take(Label::Port(cx.owner.uid, address));

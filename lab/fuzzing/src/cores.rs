@@ -96,7 +96,8 @@ impl Cluster {
             5 | 6 => {
                 let (target, tag) = (id(choices.below(NODES + 1)), self.serial);
                 let overlap = [Overlap::None, Overlap::Start, Overlap::Seal][tag as usize % 3];
-                self.give(host, Input::Move { process, target, tag, overlap });
+                let passes_cordon = tag % 2 == 0;
+                self.give(host, Input::Move { process, target, tag, overlap, passes_cordon });
             }
             7 => self.give(host, Input::Cancel { process, call: CallId(choices.byte().into()) }),
             8 => self.deliver(subject.into()),

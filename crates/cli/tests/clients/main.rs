@@ -21,6 +21,7 @@ mod given_up;
 mod hand;
 mod hostile;
 mod jobs;
+mod joining;
 mod losses;
 mod moves;
 mod networks;
@@ -81,6 +82,7 @@ fn main() -> std::io::Result<()> {
         services::drains::TESTS,
         operators::TESTS,
         jobs::TESTS,
+        joining::TESTS,
         networks::TESTS,
         recopying::TESTS,
         asynchronous::TESTS,

@@ -127,7 +127,7 @@ impl Moves {
         processes: &mut Processes,
         process: ProcessId,
         target: NodeId,
-        (tag, overlap): (u64, Overlap),
+        (tag, overlap, passes_cordon): (u64, Overlap, bool),
     ) {
         let refusal = if self.departure_of(process).is_some() {
             MoveRefusal::AlreadyMoving
@@ -145,7 +145,7 @@ impl Moves {
                 processes,
                 process,
                 target,
-                (tag, overlap),
+                (tag, overlap, passes_cordon),
                 self.departures.values(),
             );
             return drop(self.departures.insert(id, departure));
@@ -205,7 +205,9 @@ impl Moves {
         }
         let full = free == 0 || self.arrivals.len() >= MOVES_MAX;
         let body = match (self.remembered.get(&id), body) {
-            (_, ToTarget::Reserve { .. }) if cx.duty != Duty::Open => {
+            (_, ToTarget::Reserve { passes_cordon, .. })
+                if cx.duty.is_leaving() || cx.duty == Duty::Cordoned && !passes_cordon =>
+            {
                 ToSource::Refuse(MoveRefusal::Cordoned)
             }
             (_, ToTarget::Reserve { bytes, .. }) if full || bytes > free => {
@@ -228,6 +230,7 @@ impl Moves {
                     peers,
                     companions,
                     seals_early,
+                    ..
                 },
             ) => {
                 let held = Held { references, ..Held::bytes(bytes) };

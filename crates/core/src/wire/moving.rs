@@ -1,6 +1,7 @@
 //! Between the source and the target of a move.
 
 use bytes::Bytes;
+use driftline_codec::Since;
 use serde::{Deserialize, Serialize};
 
 use super::cargo::Cargo;
@@ -23,6 +24,9 @@ pub(crate) enum ToTarget {
         companions: Vec<NodeId>,
         /// The source may seal without waiting for `Ready`.
         seals_early: bool,
+        /// See `Input::Move`.
+        #[serde(with = "Since::<51>")]
+        passes_cordon: bool,
     },
     Forerunner(Bytes),
     State(Bytes),

@@ -27,7 +27,8 @@ pub(super) struct Turnstile {
 
 /// A user, and a target.
 type Lane = (Option<u32>, NodeId);
-type Waiting = (ProcessId, u64, Overlap);
+/// The rest of an `Input::Move`.
+type Waiting = (ProcessId, u64, Overlap, bool);
 
 struct UnderWay {
     lane: Lane,
@@ -41,10 +42,10 @@ impl Turnstile {
         self.queues.iter().map(|(_, queue)| queue.len()).sum()
     }
 
-    pub fn push(&mut self, lane: Lane, process: ProcessId, tag: u64, overlap: Overlap) {
+    pub fn push(&mut self, lane: Lane, waiting: Waiting) {
         match self.queues.iter_mut().find(|it| it.0 == lane) {
-            Some((_, queue)) => queue.push_back((process, tag, overlap)),
-            None => self.queues.push_back((lane, [(process, tag, overlap)].into())),
+            Some((_, queue)) => queue.push_back(waiting),
+            None => self.queues.push_back((lane, [waiting].into())),
         }
     }
 
@@ -53,13 +54,13 @@ impl Turnstile {
         let holders = Vec::from_iter(self.places(now).map(|it| it.lane));
         let held = |&at: &usize| holders.iter().filter(|&&it| it == self.queues[at].0).count();
         let (lane, mut queue) = self.queues.remove((0..self.queues.len()).min_by_key(held)?)?;
-        let (process, tag, overlap) = queue.pop_front()?;
+        let (process, tag, overlap, passes_cordon) = queue.pop_front()?;
         if !queue.is_empty() {
             self.queues.push_back((lane, queue));
         }
         let has_place_until = now + UNANSWERED_FOR_MAX;
         self.under_way.push(UnderWay { lane, process, tag, has_place_until });
-        Some(Input::Move { process, target: lane.1, tag, overlap })
+        Some(Input::Move { process, target: lane.1, tag, overlap, passes_cordon })
     }
 
     pub fn on_freeze(&mut self, now: Instant, process: ProcessId) {
@@ -102,7 +103,8 @@ mod tests {
     fn slow_moves_hold_those_of_another_user_or_target_up_for_one_place_at_most() {
         for quick in [(Some(1), NodeId(3)), (Some(2), NodeId(2))] {
             let (mut turnstile, start) = (Turnstile::default(), Instant::now());
-            (0..100).for_each(|tag| turnstile.push(SLOW, process(tag), tag, Overlap::None));
+            (0..100)
+                .for_each(|tag| turnstile.push(SLOW, (process(tag), tag, Overlap::None, false)));
             let run = |turnstile: &mut Turnstile, now| {
                 let mut ended = 0;
                 while let Some(Input::Move { process, tag, .. }) = turnstile.pop(now) {
@@ -115,7 +117,8 @@ mod tests {
                 ended
             };
             run(&mut turnstile, start);
-            (100..200).for_each(|tag| turnstile.push(quick, process(tag), tag, Overlap::None));
+            (100..200)
+                .for_each(|tag| turnstile.push(quick, (process(tag), tag, Overlap::None, false)));
             assert_eq!(run(&mut turnstile, start + FROZEN_FOR_MAX), 100);
         }
     }
@@ -123,7 +126,7 @@ mod tests {
     #[test]
     fn unanswered_moves_soon_yield_their_places_and_frozen_ones_do_not() {
         let mut turnstile = Turnstile::default();
-        (0..100).for_each(|tag| turnstile.push(SLOW, process(tag), tag, Overlap::None));
+        (0..100).for_each(|tag| turnstile.push(SLOW, (process(tag), tag, Overlap::None, false)));
         let begun =
             |turnstile: &mut Turnstile, now| std::iter::from_fn(|| turnstile.pop(now)).count();
 

@@ -341,7 +341,13 @@ impl World {
         let overlap = overlaps[tag as usize % overlaps.len()];
         self.request(
             source,
-            Input::Move { process, target: self.env.hosts[target].id, tag, overlap },
+            Input::Move {
+                process,
+                target: self.env.hosts[target].id,
+                tag,
+                overlap,
+                passes_cordon: false,
+            },
         )?;
         Ok(tag)
     }

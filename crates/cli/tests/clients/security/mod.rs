@@ -196,7 +196,7 @@ fn ports(rig: &Rig, protocol: &str) -> Vec<SocketAddr> {
 }
 
 /// A node that an operator starts by hand, with the certificate for `name` in `pki`.
-fn by_hand(rig: &Rig, name: &str, pki: &Path, flags: &str) -> Command {
+pub fn by_hand(rig: &Rig, name: &str, pki: &Path, flags: &str) -> Command {
     let mut node = Command::new(DRIFTLINE);
     node.args(["node", "--name", name, "--listen", "127.0.0.1:0"]).args(flags.split_whitespace());
     node.args(arbiter_of(rig).iter().map(|member| format!("--arbiter={member}")));

@@ -312,6 +312,7 @@ fn a_node_takes_no_peers_word_for_an_administrator_even_after_a_restart() {
     });
     eventually("the refusal", is_refused);
     TcpStream::connect("127.0.0.1:1022").unwrap_err();
+    assert_says(ADMIN.runs(&rig, &["service", "show", "low"]).unwrap(), "anew on its machine");
 }
 
 fn a_restart_keeps_more_connections_than_their_user_may_have_processes() {

@@ -13,6 +13,8 @@ crate::tests! {
     known_issue_an_unused_door_serves_while_the_arbiter_is_down,
     known_issue_a_door_outlives_the_nodes_on_which_its_service_was_made,
     known_issue_a_worker_that_dies_with_its_leader_is_replaced_in_time,
+    known_issue_one_of_its_nodes_is_drained_while_the_register_is_closed,
+    a_cordoned_node_opens_its_door_though_its_disk_is_empty,
     another_node_of_the_machine_opens_a_door_whose_nodes_are_all_dead,
     but_not_one_that_a_drain_has_closed,
     #[timed] it_outlives_its_leader_and_a_door_comes_back_with_an_empty_disk,
@@ -177,6 +179,47 @@ fn known_issue_an_unused_door_serves_while_the_arbiter_is_down() {
         let answer = connect(doors[0]).and_then(|it| echo(&it, b"hello"));
         answer.map_err(|it| it.kind()).expect("it was turned away");
     });
+}
+
+/// Expected to fail: no node saves a copy that the register has not confirmed.
+fn known_issue_one_of_its_nodes_is_drained_while_the_register_is_closed() {
+    crate::rig::should_panic("it is not drained", || {
+        let rig = start(6, ArbiterKind::Etcd);
+        let far = Machine::with(&rig, &[3, 4, 5]);
+        ok(&rig, "cordon n0 n1 n2");
+        let made = far.run("serve --name echo -d --listen n3=127.0.0.1:0 --workers 1 -- cat");
+        assert!(made.status.success(), "{made:?}");
+        settled(&rig, 1, 1);
+        ok(&rig, "uncordon n0 n1 n2");
+        (0..3).for_each(|node| rig.0.kill(node));
+        std::thread::scope(|scope| {
+            let rig = &rig;
+            (0..2).for_each(|node| _ = scope.spawn(move || rig.0.restart(node).unwrap()));
+        });
+        for node in [0, 1, 3, 4, 5] {
+            use driftline_node::control::{Request, Response};
+            let is_whole = |it: &Response| matches!(it, Response::Roster(all) if all.len() == 5);
+            eventually("the roster", || Some(rig.ask(node, Request::Roster)).filter(is_whole));
+        }
+        let status = || String::from_utf8(far.run("status").stdout).unwrap();
+        eventually("the problem", || status().find("register is closed"));
+        assert!(far.run("drain n5 --timeout 20s").status.success(), "it is not drained");
+    });
+}
+
+fn a_cordoned_node_opens_its_door_though_its_disk_is_empty() {
+    let rig = start(4, ArbiterKind::Embedded);
+    let door = serve(&rig, &[3], 1)[0];
+    settled(&rig, 1, 1);
+    ok(&rig, "cordon n3");
+    rig.0.kill(3);
+    wipe_disk(&rig, 3);
+    rig.0.restart(3).unwrap();
+    eventually("it opens", || TcpStream::connect(door).ok());
+    ok(&rig, "service scale echo 4");
+    let workers = settled(&rig, 4, 1)["workers"].clone();
+    assert!(workers.as_array().unwrap().iter().all(|it| it["node"] != "n3"), "{workers}");
+    serves(door);
 }
 
 fn another_node_of_the_machine_opens_a_door_whose_nodes_are_all_dead() {
