@@ -58,7 +58,7 @@ impl<'a> Dependencies<'a> {
     }
 
     fn replaceable_node(mut self, node: Node, during: Span) -> Self {
-        let during = during.widened(0, self.model.given_up());
+        let during = during.widened(0, PROMISED);
         if during.meets(self.window) && node != Node::OUTSIDE {
             self.nodes.entry(node).or_default().push(during);
         }

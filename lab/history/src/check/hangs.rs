@@ -258,16 +258,13 @@ fn unserved(model: &Model, name: &str, caller: &Process, waiting: Span) -> Optio
         let each: Vec<_> = listeners.map(|it| asking_in_calm(&mut hindrances, it)).collect();
         each.iter().flat_map(|idle| idle.meeting(Span::ALWAYS)).collect()
     });
-    // Until their nodes are given up, a connection waits for the sharers that may have claimed it, and for the last ones.
-    let awaited = |is_awaited: &dyn Fn(&Dependencies) -> bool| {
+    // A connection is refused only once the nodes that may have a sharer are given up.
+    let awaited = || {
         let owners =
             model.sharers(name).filter(|_| model.faults.grace() > 0).map(|it| model.owner(it));
         let each = owners.map(|it| Dependencies::new(model, waiting).process(caller).process(it));
-        each.filter(is_awaited).fold(Spans::NONE, |all, it| all.or(&it.hindrances_until_given_up()))
+        each.fold(Spans::NONE, |all, it| all.or(&it.hindrances_until_given_up()))
     };
-    let held_up = held_up.or(&awaited(&|needs| {
-        needs.troubles().iter().any(|it| it.strike.maybe.from + SECOND >= waiting.from)
-    }));
     calm(&held_up, waiting).find_map(|waiting| {
         let mut idle = idle.meeting(waiting);
         let beside_idle = idle.find_map(|(idle, (sharer, _))| {
@@ -280,7 +277,7 @@ fn unserved(model: &Model, name: &str, caller: &Process, waiting: Span) -> Optio
         });
         let nobody = || {
             let lives = model.sharers(name).map(life).collect::<Spans>();
-            lives.or(&awaited(&|_| true)).or(&needs.hindrances_until_given_up())
+            lives.or(&awaited()).or(&needs.hindrances_until_given_up())
         };
         beside_idle.or_else(|| calm(&nobody(), waiting).next())
     })

@@ -14,9 +14,6 @@ use crate::span::{NEVER, SECOND, Span, span};
 /// A name may lead to a lost node until that node's lease with the arbiter has run out.
 const STALE_NAME: Nanos = 11 * SECOND;
 
-/// A FIFO whose writers have all ended keeps its name so long for a first reader.
-const UNHEARD_END: Nanos = 5 * SECOND;
-
 /// Whether a new generation of the arbiter may have been holding free names for their keepers.
 pub fn may_be_held_back(model: &Model, call: &Call) -> bool {
     // Its lease counts from its founding, which follows the restart by up to 3 s.
@@ -48,18 +45,10 @@ pub fn may_be_taken(model: &Model, call: &Call) -> bool {
     let mut ends = model.named(name).flat_map(|stream| model.ends(stream));
     let mut keepers = model.keepers(name).iter();
     ends.any(|end| life(model, end).meets(lately))
-        || model.named(name).any(|stream| awaits_first_reader(model, stream, lately))
         // One that failed may yet have made something, which its node has to release.
         || model.calls_on(name, lately).any(|other| !std::ptr::eq(other, call) && other.holds.is_empty())
         || keepers.any(|keeper| may_not_release(model, keeper, call.during))
         || Dependencies::new(model, call.during).name(name).hindrances().meets(lately)
-}
-
-fn awaits_first_reader(model: &Model, stream: &Stream, during: Span) -> bool {
-    let is_kept = |writer| life(model, writer).meets(during.widened(UNHEARD_END, 0));
-    stream.fifo
-        && model.holds_of(&stream.readers).all(|reader| reader.opened >= during.from)
-        && model.holds_of(&stream.writers).any(is_kept)
 }
 
 /// Whether the FIFO, socket or listener may have lost its name to another by `at`: the name may have

@@ -11,7 +11,7 @@ use super::watch::{PROMPT, Watch, after_waking};
 use super::{Breach, Lateness, PROMISED, Verdict, breach};
 use crate::call::Direction;
 use crate::event::Seconds;
-use crate::model::{Awaits, Hold, Inquiry, Model, SHORT_FAULT, Stream};
+use crate::model::{Awaits, Hold, Inquiry, Model, Stream};
 use crate::report::Broken;
 use crate::span::{NEVER, Span, Spans, span};
 
@@ -21,7 +21,7 @@ pub fn check_in_time(case: &Case, watch: &Watch) -> Verdict {
     let stream = &case.streams[hold.stream];
     // Nobody is silent to a node that is paused.
     let silences = watch.silences.iter().flat_map(|silence| {
-        let silence = silence.first(SHORT_FAULT + case.faults.grace());
+        let silence = silence.first(case.given_up() - PROMPT);
         Vec::from_iter(pauses(case, case.owner(hold), silence).gaps(silence).iter())
     });
     for silence in silences.filter(|it| it.length() > PROMISED) {
@@ -100,14 +100,17 @@ fn causes(model: &Model, hold: &Hold, during: Span) -> Spans {
     let streams = halves.map(|half| &model.streams[half.stream]);
     let needs = Dependencies::new(model, during.widened(model.given_up(), 0));
     let needs = streams.fold(needs, |all, stream| all.stream(stream).ends(stream));
-    let troubles = needs.troubles().into_iter().map(|it| match it.strike.is_crash() {
+    let troubles = needs.troubles();
+    let crashes = troubles.iter().filter(|it| it.strike.is_crash());
+    let dead = span(crashes.map(|it| it.during.from).min().unwrap_or(NEVER), NEVER);
+    let troubles = troubles.into_iter().map(|it| match it.strike.is_crash() {
         true => it.during.widened(0, model.given_up()),
         false => it.strike.maybe,
     });
     let troubles: Spans = troubles.collect();
-    // A report stands while the news of the node's loss waits for a verdict.
+    // A dead node stays silent, so its report is true while the news of its loss waits for a verdict.
     if lasts(&troubles) {
-        troubles.or(&needs.strained()).or(&needs.stalls())
+        troubles.or(&needs.strained()).or(&needs.stalls().within(dead))
     } else {
         needs.strained()
     }

@@ -150,3 +150,43 @@ fn a_failover_waits_for_the_give_up() {
         s.end(read, data(&[record.whole()]));
     });
 }
+
+#[test]
+fn the_report_ends_two_seconds_before_the_give_up() {
+    at_either_end(LateError, |s, end, bug| {
+        hear(s, end, Interest::Unreachable, 4_500);
+        s.wait(23_500);
+        status(s, end, !bug);
+    });
+}
+
+#[test]
+fn a_write_waits_for_a_node_that_its_process_left_six_seconds_ago() {
+    planted(Hang, |s, bug| {
+        let (writer, reader) = patient_pipe(s);
+        s.migrate(writer.process, 2);
+        s.wait(6_000);
+        let pause = s.strike(Fault::Pause(Node(if bug { 0 } else { 1 })));
+        let (read, record) = (s.begin_read(reader), s.record());
+        let write = s.begin_write(writer, record, &[]);
+        s.wait(7_000);
+        s.heal(pause);
+        s.end(write, Ok(Reply::Saved { redirects: 0 }));
+        s.end(read, data(&[record.whole()]));
+    });
+}
+
+#[test]
+fn a_node_that_is_back_stays_reported_while_a_verdict_is_awaited() {
+    planted(ErrorWithoutCause, |s, bug| {
+        let (writer, reader) = s.pipe(0, 1);
+        s.cluster(4);
+        s.share(reader, 2);
+        s.copies(reader, 1, 3);
+        s.write(writer);
+        s.strike(Fault::ArbiterOut(Nodes::All));
+        s.suffer(Fault::Pause(Node(3)), 6_000);
+        s.wait(if bug { 7_000 } else { 4_000 });
+        status(s, reader, true);
+    });
+}
