@@ -154,3 +154,25 @@ The last two escaped 171 scenarios of the mesh and the transport, and each has a
 - `greeting-ignored` needs a slow path on which UDP heals too. Its old scenario left UDP blocked.
 - `knocks-judge-a-tiny-queue` needs the queue to be the receiver's. Appeals cover a sender that sees its own overrun, even if every knock is dropped, which was the first guess.
   With two nodes and 70% of all packets dropped, the bug loses a peer in 1 run of 100, and the real code in none. At 80% it is 24 against 12, so there the real code gives living nodes up too.
+
+## The root causes after 5f87f94b
+
+Independent tests found six kinds of root cause: rations that starve, slow machines, the mask, the ring, unread bytes and dead workers, and old state. Half lie outside the simulator, so a bug may now name a test of any package, and the last entries of the table have some of each kind.
+Every older edit still applies. They were not run again.
+
+The new ones were built all at once, all but three behind a switch, and not by `cargo xtask planted`, whose choice of a package has therefore not been run.
+
+| bugs | outcome |
+| --- | --- |
+| Seven in the simulator's scenarios, two in the arbiter, one in the services' store, and three on real nodes | Each failed its test. |
+| Only stdout answers a barrier | Its test hung, as that bug does, and was ended after 100 s. The tool would count that as an error, and not as a catch. |
+| Two in the daemon's unit tests | The edits apply. They were not run. |
+
+These edits escaped the tests that were tried, and are not in the table. So three causes have no planted bug yet: late passes for silent, the mask's guessed links, and a drain's owner.
+
+| edit | passed |
+| --- | --- |
+| An offer of a copy does not wait for a long round trip | The shared pipes behind a queue, in `starved_nodes::` |
+| The mask also shows its own node's links | Three tests of links in `machines::masks::`. The oracle did not end in time. |
+| A node forgets that its drain is an operator's | Both tests of owners in `upgrading::`. The command also looks at its own journal, so only the race is untested. |
+| A crowd's questions wait their turn, and are then answered at no charge | All of `crowded::`. The bug in the table takes both ways out. |

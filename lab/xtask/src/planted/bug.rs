@@ -17,7 +17,37 @@ pub struct Bug {
     new: String,
     pub test: Option<String>,
     #[serde(default)]
+    pub suite: Suite,
+    #[serde(default)]
     pub from: u64,
+}
+
+/// A package's directory, and one of its test binaries unless it is the library's own tests.
+#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+#[serde(deny_unknown_fields)]
+pub struct Suite {
+    package: PathBuf,
+    binary: Option<String>,
+}
+
+impl Default for Suite {
+    fn default() -> Self {
+        Self { package: "lab/sim".into(), binary: Some("scenarios".into()) }
+    }
+}
+
+impl Suite {
+    /// Where its assertions are. The simulator has some in its library.
+    pub fn sources(&self) -> String {
+        let is_apart = self.binary.is_some() && *self != Self::default();
+        format!("{}/{}", self.package.display(), if is_apart { "tests/" } else { "" })
+    }
+
+    /// The arguments of `cargo test` that choose it.
+    pub fn arguments(&self) -> [String; 2] {
+        let target = self.binary.as_ref().map_or("--lib".into(), |it| format!("--test={it}"));
+        [format!("--manifest-path={}/Cargo.toml", self.package.display()), target]
+    }
 }
 
 #[derive(Deserialize)]
@@ -74,9 +104,14 @@ mod tests {
             assert!(bug.rule.is_none() || bug.test.is_some(), "{} needs a scenario", bug.name);
             if let Some((module, test)) = bug.test.as_ref().map(|it| it.rsplit_once("::").unwrap())
             {
-                let file = module.replace("::", "/");
-                let path = workspace().join(format!("lab/sim/tests/scenarios/{file}.rs"));
-                let exists = fs::read_to_string(path).unwrap().contains(&format!("fn {test}()"));
+                let Suite { package, binary } = &bug.suite;
+                let top = binary.as_ref().map_or("src".into(), |it| format!("tests/{it}"));
+                // A module of unit tests may lie in its parent's file.
+                let files = [module, module.trim_end_matches("::tests")].map(|it| {
+                    workspace().join(package).join(&top).join(it.replace("::", "/") + ".rs")
+                });
+                let mut texts = files.iter().filter_map(|it| fs::read_to_string(it).ok());
+                let exists = texts.any(|it| it.contains(&format!("fn {test}()")));
                 assert!(exists, "{}: there is no {module}::{test}", bug.name);
             }
         }

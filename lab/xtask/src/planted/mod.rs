@@ -1,11 +1,11 @@
-//! The proof that the tests can fail: bugs are planted in the core, and each must be caught.
+//! The proof that the tests can fail: bugs are planted in the product, and each must be caught.
 //!
 //! The bugs are edits to a copy of the source, so the product has no switch for any of them.
 
 mod bug;
 mod plot;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
@@ -100,8 +100,10 @@ impl Planted {
 
     fn plant(&self, plot: &Plot, bug: &Bug) -> Result<Finding> {
         let finding = plot.with(bug, || {
-            let scenario =
-                bug.test.as_deref().map_or(Ok(None), |test| plot.run_scenarios(&[test]))?;
+            let scenario = bug
+                .test
+                .as_deref()
+                .map_or(Ok(None), |test| plot.run_scenarios(&bug.suite, &[test]))?;
             let sweeps = self.sweep_all || bug.test.is_none();
             let sweep = sweeps.then(|| plot.sweep(bug.from, self.seeds, self.jobs)).transpose()?;
             Ok(Finding { scenario, sweep })
@@ -131,11 +133,14 @@ impl Planted {
 
 /// A scenario's failure proves nothing unless it passes without the bug.
 fn check_sound(plot: &Plot, bugs: &[Bug]) -> Result<()> {
-    let tests = BTreeSet::from_iter(bugs.iter().filter_map(|bug| bug.test.as_deref()));
-    if !tests.is_empty()
-        && let Some(why) = plot.run_scenarios(&Vec::from_iter(tests))?
-    {
-        bail!("a scenario fails with no bug planted: {why}");
+    let mut suites = BTreeMap::<_, BTreeSet<_>>::new();
+    for (suite, test) in bugs.iter().filter_map(|bug| Some((&bug.suite, bug.test.as_deref()?))) {
+        suites.entry(suite).or_default().insert(test);
+    }
+    for (suite, tests) in suites {
+        if let Some(why) = plot.run_scenarios(suite, &Vec::from_iter(tests))? {
+            bail!("a scenario fails with no bug planted: {why}");
+        }
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use std::process::{Command, Output};
 use anyhow::{Context, Result, bail, ensure};
 use driftline_sim::{Trace, run_seed};
 
-use super::bug::Bug;
+use super::bug::{Bug, Suite};
 
 /// A bug can make a core loop for ever, and that is not a test noticing it.
 const SECONDS_MAX: &str = "900";
@@ -29,7 +29,7 @@ impl Plot {
     pub fn prepare(workspace: &Path, number: usize) -> Result<Self> {
         let root = workspace.join(format!("target/planted/{number}"));
         fs::create_dir_all(&root)?;
-        for name in ["Cargo.toml", "Cargo.lock", "crates", "lab"] {
+        for name in ["Cargo.toml", "Cargo.lock", "crates", "lab", "examples", "python", "scripts"] {
             mirror(&workspace.join(name), &root.join(name))
                 .with_context(|| format!("copying {name}"))?;
         }
@@ -45,15 +45,22 @@ impl Plot {
     }
 
     /// Returns why the first of these scenarios to fail did so.
-    pub fn run_scenarios(&self, tests: &[&str]) -> Result<Option<String>> {
-        let command = ["test", "--package", "driftline-sim", "--test", "scenarios"];
+    pub fn run_scenarios(&self, suite: &Suite, tests: &[&str]) -> Result<Option<String>> {
+        let [package, target] = suite.arguments();
+        let command = ["test", &package, &target];
         self.build(&[&command[..], &["--no-run"]].concat())?;
         let output = self.cargo(&[&command[..], &["--", "--exact"], tests].concat())?;
         let text = String::from_utf8_lossy(&output.stdout);
         if text.contains(&format!("test result: ok. {} passed", tests.len())) {
             return Ok(None);
         }
-        let mut panic = text.lines().skip_while(|line| !line.contains("panicked at lab/sim/"));
+        // A panic of the product's own is no test noticing the bug.
+        let is_a_tests = |line: &str| {
+            let place = line.split_once("panicked at ").map(|it| it.1);
+            place.is_some_and(|it| it.starts_with(&suite.sources()))
+        };
+        let errors = String::from_utf8_lossy(&output.stderr);
+        let mut panic = text.lines().chain(errors.lines()).skip_while(|line| !is_a_tests(line));
         let Some(why) = panic.nth(1) else { bail!("no assertion of {tests:?} failed:\n{text}") };
         Ok(Some(why.to_owned()))
     }
