@@ -208,6 +208,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [An audit of the promises](audit-of-the-promises.md)
 - [Tests in lanes](tests-in-lanes.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
+- [Undoing the excuses](undoing-the-excuses.md)
 - [A second reading of the checks](second-reading-of-the-checks.md)
 - [A second reading of the tests that changed after 528560fc](second-reading-after-528560fc.md)
 - [A second reading of the tests that changed after 9078b33a](second-reading-after-9078b33a.md)

@@ -423,6 +423,13 @@ class Strictness(unittest.TestCase):
     def test_a_move_that_had_not_been_sealed_loses_a_writer(s, bug):
         lose_a_writer_to_a_move(s, arbiter=[], is_sealed=not bug)
 
+    @unittest.expectedFailure
+    def test_a_move_whose_seal_is_not_on_record_loses_a_writer(self) -> None:
+        """A blind spot: a process that ends no call passes for sealed, though it may be idle or wrongly frozen."""
+        s = Script()
+        lose_a_writer_to_a_move(s, arbiter=[])
+        self.assertTrue(s.findings(), "the broken round was let through")
+
     @caught
     def test_a_move_that_began_in_the_partition_loses_a_writer(s, bug):
         lose_a_writer_to_a_move(s, arbiter=[], delay=1 if bug else -0.1)

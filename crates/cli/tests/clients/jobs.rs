@@ -46,6 +46,7 @@ crate::tests! {
     known_issue_work_whose_node_was_once_given_up_gets_sigterm,
     two_pairs_of_keepers_become_one_that_knows_what_was_read,
     a_pair_that_gives_way_hands_over_the_output_that_only_it_has,
+    known_issue_a_revived_keeper_repeats_nothing_that_its_successors_gave_out,
     successors_that_lack_a_restarted_arbiter_get_no_rival_and_lose_no_output,
     a_revived_keeper_does_not_repeat_what_its_successors_have_given,
     nor_does_it_if_the_arbiter_has_restarted,

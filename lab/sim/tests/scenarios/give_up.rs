@@ -383,3 +383,16 @@ fn a_report_stands_if_a_pause_ends_while_a_wrong_mtu_goes_on() {
         s.run(100 * MS);
     }
 }
+
+/// An open defect, asserted to fail: a write that has been sent cannot be taken back until its reader's node answers.
+#[test]
+#[should_panic(expected = "it outlasts its timeout")]
+fn a_write_to_a_silent_node_ends_within_five_seconds_of_its_timeout() {
+    let mut s = patient(3);
+    let (writer, _) = s.pipe(0, 1);
+    s.strike(Fault::Pause(1));
+    let request = s.write_request(writer, 8);
+    let write = s.start_timed(writer.process, request, Some(SECOND));
+    s.run(OUTAGE);
+    assert!(s.poll(write).is_some(), "it outlasts its timeout");
+}

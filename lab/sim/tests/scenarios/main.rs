@@ -34,6 +34,7 @@ mod mesh;
 mod mesh_links;
 mod mesh_overload;
 mod moving;
+mod name_lives;
 mod naming;
 mod narrow_networks;
 mod needless;

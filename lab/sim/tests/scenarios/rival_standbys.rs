@@ -20,8 +20,7 @@ fn a_standby_that_has_lost_touch_with_its_readers_does_not_repeat_its_bid() {
         s.strike(Fault::PowerLoss(0));
         s.run(1_800 * MS);
         s.strike(isolation(target, MACHINES));
-        // A bid that was sent before the cut could be noticed may sit in a queue for 2 s, and would win.
-        s.run(3 * SECOND + seed * 13 * MS);
+        s.run(SECOND + seed * 13 * MS);
         s.heal(outage);
         let read = s.start_read(reader, 64);
         match s.persist(PROMISED, reader, read) {
@@ -50,4 +49,24 @@ fn a_holder_that_is_cut_off_does_not_take_its_stream_back_from_the_winner() {
     assert_eq!(s.holder().1.term, 1);
     s.heal(cut);
     s.finish();
+}
+
+/// An open defect, asserted to fail: the standby has a neighbour to make a copy on, and does not ask where the ends are.
+#[test]
+#[should_panic(expected = "the writer was lost")]
+fn a_standby_behind_a_wrong_mtu_does_not_win_a_stream_away_from_all_its_ends() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 6);
+        let (writer, reader) = s.pipe(1, 0);
+        s.share(reader, 1);
+        s.write(writer, 24).unwrap();
+        let [standby] = s.mirrors()[..] else { panic!("not one standby") };
+        if standby == 1 {
+            return Ok(());
+        }
+        let from = vec![standby, s.other_than(&[0, 1, standby])];
+        let to = Vec::from_iter((0..6).filter(|it| !from.contains(it)));
+        s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Large });
+        s.write(writer, 4_000).map_err(|error| format!("the writer was lost: {error:?}"))
+    });
 }

@@ -85,6 +85,17 @@ pub fn two_pairs_of_keepers_become_one_that_knows_what_was_read() {
     assert!(again.status.code() == Some(143) && again.stdout.is_empty(), "{again:?}");
 }
 
+pub fn known_issue_a_revived_keeper_repeats_nothing_that_its_successors_gave_out() {
+    crate::rig::should_panic("the output came twice", || {
+        let (rig, id, first) = end_a_job();
+        let (cut, successors) = replace_a_keeper(&rig, first);
+        assert!(attach(&rig, &id).stdout.ends_with(b"\n1000\n"));
+        cut_off(&rig, successors.clone());
+        await_a_second_pair(&rig, cut, &successors);
+        assert!(attach(&rig, &id).stdout.is_empty(), "the output came twice");
+    });
+}
+
 /// The job ends while only the successors have its streams, so the revived keeper lacks most of its output.
 pub fn a_pair_that_gives_way_hands_over_the_output_that_only_it_has() {
     let line = "trap 'seq 11 300000; exit 7' TERM; seq 10; sleep 600";

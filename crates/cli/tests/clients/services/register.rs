@@ -18,6 +18,7 @@ crate::tests! {
     and_though_a_member_is_wiped_and_only_restored_nodes_run,
     a_register_that_is_reopened_from_an_old_file_costs_no_later_service,
     the_nodes_put_their_services_back_in_a_register_that_is_lost_whole,
+    known_issue_a_node_that_has_missed_a_removal_puts_nothing_back_there,
     and_in_one_whose_disks_all_come_back_from_a_backup,
     even_if_no_node_has_run_since_before_that,
     a_drain_waits_for_the_copies_that_a_closed_register_keeps_from_running,
@@ -248,6 +249,27 @@ fn the_nodes_put_their_services_back_in_a_register_that_is_lost_whole() {
     rig.0.restart(3).unwrap();
     eventually("its copy goes", || (!has_on_disk(&rig, 3)).then_some(()));
     assert_eq!(list(&rig).len(), 0);
+}
+
+fn known_issue_a_node_that_has_missed_a_removal_puts_nothing_back_there() {
+    crate::rig::should_panic("the service is back", || {
+        let rig = start(4, ArbiterKind::Etcd);
+        serve(&rig, &[3], 1);
+        eventually("its copy", || has_on_disk(&rig, 3).then_some(()));
+        rig.0.kill(3);
+        ok(&rig, "service remove echo");
+        eventually("the others go", || (0..3).all(|it| !has_on_disk(&rig, it)).then_some(()));
+        rig.0.kill_arbiter();
+        std::fs::remove_dir_all(rig.0.dir().join("arbiter")).unwrap();
+        rig.0.restart_arbiter().unwrap();
+        reopen_when_contradicted(&rig);
+        rig.0.restart(3).unwrap();
+        let is_back = eventually("its copy is judged", || {
+            let is_listed = !list(&rig).is_empty();
+            (is_listed || !has_on_disk(&rig, 3)).then_some(is_listed)
+        });
+        assert!(!is_back, "the service is back");
+    });
 }
 
 /// A node that has run all along keeps the register closed until an administrator has spoken.

@@ -236,3 +236,19 @@ fn a_line_may_name_thousands_of_files() {
         printf '%s\n' src/*/*/* | xargs setpriv --reuid 65534 --regid 65534 --clear-groups $driftline exec -- cat | wc -l";
     assert_eq!(machines.script(script).expect(0, &[]), "5000\n");
 }
+
+#[test]
+#[should_panic(expected = "its arguments and environment are over")]
+fn a_command_may_have_half_a_mebibyte_of_arguments() {
+    let script = "setpriv --reuid 65534 --regid 65534 --clear-groups $driftline exec -- true $(seq -f %0999.0f 500)";
+    Machines::new().script(script).expect(0, &[]);
+}
+
+#[test]
+#[should_panic(expected = "it has started on a cordoned node")]
+fn a_stage_that_needs_its_callers_disk_does_not_start_on_a_cordoned_node() {
+    let machines = Machines::new();
+    machines.ok("cordon a");
+    let said = machines.script("run -v 'cat /srv/local/data' 2>&1; true").expect(0, &[]);
+    assert!(!said.contains("started on a"), "it has started on a cordoned node");
+}
