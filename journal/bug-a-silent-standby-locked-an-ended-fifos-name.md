@@ -1,6 +1,6 @@
 # A silent standby locked the name of a FIFO that had ended
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the core on real nodes. It was never released.
 
@@ -20,6 +20,6 @@ Status: partly fixed
 
 **Cost.** One field of a query and one of the ledger, in protocol 51. No message is added. The name is still locked for the rest of the lease, 10 s at most, as in 0.2.0.
 
-**A race is left.** With 14 to 30 tests at a time on seven cores, the first of those tests hung in its second `open` in 4 of 72 runs.
+**A race was left.** With 14 to 30 tests at a time on seven cores, the first of those tests hung in its second `open` in 4 of 72 runs.
 By reading, the new standby's claim reaches the arbiter after the holder's release, and so takes the ending back. Only a holder notes an ending, so the standby's own release does not repeat it.
-As an experiment the test waited for that claim before it closed the FIFO, and then passed 160 runs of 160. That wait was not kept, as it would hide the race. A standby that has seen the ending could say so in its release; that was not tried.
+As an experiment the test waited for that claim before it closed the FIFO, and then passed 160 runs of 160. That wait was not kept, as it would hide the race. A standby that has seen the ending now says so in its release too.

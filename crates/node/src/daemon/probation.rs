@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use driftline_arbiter::Entry;
-use driftline_core::{Era, NodeId};
+use driftline_core::NodeId;
 
 use super::Daemon;
 use crate::Error;
@@ -15,16 +15,12 @@ pub(super) struct Probation {
     give_up: Duration,
     /// Those that the arbiter missed before its last word of them. That comes just before the roster's.
     missed: Vec<NodeId>,
-    /// While the register is closed, the arbiter misses this in place of the nodes that it cannot name, so any node may be
-    /// returning. None once another has this node's value.
-    unnamed: Option<NodeId>,
     pub refusal: Option<Error>,
 }
 
 impl Probation {
-    pub fn new(give_up: Duration, era: Era, is_alone: bool) -> Self {
-        let unnamed = is_alone.then_some(NodeId(era.generation));
-        Self { give_up, missed: Vec::new(), unnamed, refusal: None }
+    pub fn new(give_up: Duration) -> Self {
+        Self { give_up, missed: Vec::new(), refusal: None }
     }
 }
 
@@ -35,12 +31,9 @@ impl Daemon {
     }
 
     /// Whether one of these has returned with another value.
-    pub(super) fn has_dissenter(&mut self, joined: &[Entry]) -> bool {
-        let (Probation { give_up, missed, unnamed, .. }, me) =
-            (&mut self.probation, self.host.identity().id);
-        unnamed.take_if(|_| joined.iter().any(|it| it.id != me && it.give_up == *give_up));
-        let is_closed = self.peers.missing.iter().any(|it| Some(it.0) == *unnamed);
-        joined.iter().any(|it| it.give_up != *give_up && (is_closed || missed.contains(&it.id)))
+    pub(super) fn has_dissenter(&self, joined: &[Entry]) -> bool {
+        let Probation { give_up, missed, .. } = &self.probation;
+        joined.iter().any(|it| it.give_up != *give_up && missed.contains(&it.id))
     }
 
     pub(super) fn stop_if_outvoted(&mut self) {
