@@ -6,6 +6,8 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Open
 
+- [Nodes below `/tmp` refuse a move of a stage's own files](bug-nodes-below-tmp-refuse-a-move-of-own-files.md)
+- [A drain of a service's node waits while the register is closed](bug-a-drain-waits-for-a-closed-register.md)
 - [A node of a dropped authority is still heard](bug-a-node-of-a-dropped-authority-is-still-heard.md)
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
 - [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
@@ -18,7 +20,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [New names wait for a lease after the arbiter has forgotten](bug-new-names-wait-for-a-lease.md)
 - [Open bugs of services and doors](bug-services-have-open-bugs.md)
 - [The test of a program that holds its pipe's lock failed once](bug-the-test-of-a-pipes-lock-failed-once.md)
-- [A crowd of readers hears of a loss late](bug-a-crowd-of-readers-hears-of-a-loss-late.md)
 - [A loan is read out of order after a cut](bug-a-loan-is-read-out-of-order-after-a-cut.md)
 - [A FIFO's name was freed behind a silent standby](bug-a-fifos-name-was-freed-behind-a-silent-standby.md)
 - [A lock in a private `$TMPDIR` excludes nobody](bug-a-lock-in-a-private-tmpdir-excludes-nobody.md)
@@ -26,7 +27,8 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Partly fixed
 
-- [A silent standby locked the name of a FIFO that had ended](bug-a-silent-standby-locked-an-ended-fifos-name.md)
+- [Killed borrowers filled a user's quota in silence](bug-killed-borrowers-filled-the-quota-in-silence.md)
+- [A node with another `give-up` joined a restarted arbiter](bug-a-node-with-another-give-up-joined.md)
 - [A late peer passed for a silent one](bug-late-passed-for-silent.md)
 - [Eight seeds that fewer packets turned up](bug-eight-seeds-that-fewer-packets-turned-up.md)
 - [A call waited for a verdict in silence](bug-a-call-waited-for-a-verdict-in-silence.md)
@@ -53,7 +55,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A misspelt level silenced the log](bug-a-misspelt-level-silenced-the-log.md)
 - [A move gave a waiting thread another file](bug-a-move-gave-a-wait-another-file.md)
 - [A move parted a removed file from its writer](bug-a-move-split-a-removed-file.md)
-- [Under a long `give-up`, a name lapses before its streams](bug-a-name-lapses-before-its-streams.md)
 - [A new copy took far longer than five seconds](bug-a-new-copy-took-too-long.md)
 - [A new sharer overtook earlier writes](bug-a-new-sharer-overtook-earlier-writes.md)
 - [A node that is not root changed a file's group](bug-a-node-that-is-not-root-changed-a-files-group.md)
@@ -66,7 +67,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A rotated certificate killed a `run` whose node was drained](bug-a-rotation-killed-a-drained-run.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
 - [A signal failed calls that the seccomp filter reports](bug-a-signal-failed-calls-that-the-filter-reports.md)
-- [A signal failed the openings of a static program of musl](bug-a-signal-failed-the-openings-of-static-musl.md)
 - [A stage kept an old `/etc/hosts`](bug-a-stage-kept-an-old-hosts-file.md)
 - [A process was lost to its target's crash beside a starved arbiter](bug-a-starved-arbiter-forgot-a-moves-question.md)
 - [A starved heartbeat thread lost living peers](bug-a-starved-heartbeat-thread-lost-living-peers.md)
@@ -130,6 +130,31 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Fixed
 
+- [Two SIGTERMs dropped both copies of a job](bug-two-sigterms-dropped-both-copies-of-a-job.md)
+- [`status` was healthy with a door down](bug-status-was-healthy-with-a-door-down.md)
+- [`status` was healthy while a service's command could not start](bug-status-was-healthy-while-a-command-could-not-start.md)
+- [Slow moves held all others up](bug-slow-moves-held-all-others-up.md)
+- [After a failover, one user's copies stopped the others' shared writes](bug-one-users-copies-stopped-small-shared-writes.md)
+- [Names could crowd renewals and verdicts out of the arbiter's queue](bug-names-could-crowd-out-verdicts.md)
+- [An upgrade took a link from under a running job](bug-an-upgrade-took-a-link-from-under-a-job.md)
+- [An upgrade drained all of a service's nodes at once](bug-an-upgrade-drained-all-of-a-services-nodes.md)
+- [A withdrawn write kept its place at the inbox](bug-a-withdrawn-write-kept-its-place.md)
+- [A third copy came too late for the writers](bug-a-third-copy-came-too-late-for-the-writers.md)
+- [A stage got another machine's files](bug-a-stage-got-another-machines-files.md)
+- [A silent standby locked the name of a FIFO that had ended](bug-a-silent-standby-locked-an-ended-fifos-name.md)
+- [A silent reader sent its holder into an endless loop](bug-a-silent-reader-sent-its-holder-into-a-loop.md)
+- [A signal failed the openings of a static program of musl](bug-a-signal-failed-the-openings-of-static-musl.md)
+- [A second upgrade ended an attached service](bug-a-second-upgrade-ended-an-attached-service.md)
+- [A node could not join behind a queue](bug-a-node-could-not-join-behind-a-queue.md)
+- [Under a long `give-up`, a name lapses before its streams](bug-a-name-lapses-before-its-streams.md)
+- [A move changed a process's start time](bug-a-move-changed-a-start-time.md)
+- [A killed or stopped warden hung its stage](bug-a-killed-or-stopped-warden-hung-its-stage.md)
+- [A FIFO between two machines hung](bug-a-fifo-between-machines-hung.md)
+- [Datagrams for a dead rack could silence a node to the living](bug-a-dead-rack-could-silence-the-living.md)
+- [A cut-off node took its own probes for starvation](bug-a-cut-off-node-took-its-own-probes-for-starvation.md)
+- [A crowd of readers hears of a loss late](bug-a-crowd-of-readers-hears-of-a-loss-late.md)
+- [A cordoned node's door stayed down after the loss of its disk](bug-a-cordoned-nodes-door-stayed-down.md)
+- [A busy door starved the other doors](bug-a-busy-door-starved-the-others.md)
 - [A twin's stack began elsewhere than its original's](bug-a-twins-stack-began-elsewhere.md)
 - [A stage was blamed for a stranger's file](bug-a-stage-was-blamed-for-a-strangers-file.md)
 - [A lock was passed over in the machine's list, and a move dropped it](bug-a-lock-was-passed-over-in-the-machines-list.md)

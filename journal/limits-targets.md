@@ -18,12 +18,17 @@ The work began at 5f87f94b, which is 0.2.0. A *script* is an independent test's 
 
 | target | result |
 | --- | --- |
-| The oracle runs in CI, and finds four rations' bugs | Done: 200 seeds, of which five fail behind long queues and are pinned. See [faults that last](faults-that-last.md). |
-| 100,000 fresh seeds | Not run. |
-| The six patches for overload | Five are in. [The sixth](bug-late-passed-for-silent.md) gave up thousands of living nodes in 17 of 21 runs of `overload/collapse`, and was taken out. Without it three runs gave up 47, 0 and 0, and 0.2.0 none. The final code was not run there. |
-| The ten scripts of the limits hold | Five were seen to hold: 5,000 writers, killed writers, a writer behind a wrong MTU, moves after a brief partition, and many names. The other five were not checked. |
+| The oracle runs in CI, and finds four rations' bugs | Done: 200 seeds. It did not find a holder's endless loop, which an independent test did. See [faults that last](faults-that-last.md). |
+| Of 100,000 fresh seeds, a tenth large, none hangs or answers wrongly, and at most 5 have a late or needless error | **Missed.** Of 70,600 at 9e9263c2, of which 700 were large, 14 waited too long, 13 had a late or needless error, and 62 more met a known failure. None answered wrongly, but two of earlier sweeps did. See [the sweep](bug-some-fresh-seeds-fail.md). |
+| The six patches for overload | Five are in. [The sixth](bug-late-passed-for-silent.md) gave up thousands of living nodes in `overload/collapse`, and was taken out. Patience that follows the measured round trip has its place. |
+| Nodes join, and shared pipes flow, behind a round trip of 4 s | Shared pipes do, in the simulator. A real node joins behind 2.5 s; 4 s was not tried. A first move to a new peer is refused there. |
+| The ten scripts of the limits hold, and that of the slow link | The ten do: seven at 20ddcc4e, and three after their fixes. They were not run as a set on the final code. **The slow link's does not.** |
 | Every ration keeps the four rules | [Partly](rations.md). |
-| The campaigns pass; crowds cost what they should; the peak on 32 machines | `overload/collapse` has late errors, as at 0.2.0. The rest was not begun. |
+| Ten times a crowd takes at most twenty times as long | Met for the five that were named: 13, 11, 13, 11 and 1.1 times, in one run each. Work still grows with the square of a stream's readers. See [crowds](crowds.md). |
+| The campaigns pass | **Missed.** `overload/collapse` gave up 530, 35 and 17 living nodes at 0a7d6462, beside 761 and 0 at 0.2.0, and all had errors 21 s late or more. The others were not run. |
+| The peak on 32 machines, through a power cut and a partition, gives no living node up and has no late error | **Nearly.** Two runs at 0a7d6462 gave none up. One had two errors late by 10 and 62 ms. The other had none, and 26 hangs; those that were traced were on machines whose hosts withheld much. See [the runs](the-peak-through-faults-on-32-machines.md). |
+| A machine that loses 60% of its CPU gets no more packets from the third second on | **Missed:** 2 to 3% more in the load, and five times as many as the streams close. |
+| Its streams flow within 5 s of its having its cores back | Met, in both runs: the hangs that were shown ended after 2.0 and 2.6 s. They still broke promise 14, 165 and 307 times. |
 
 ## The number
 
@@ -47,16 +52,18 @@ Each figure is of three runs on 32 EPYC cores that took turns with 5f87f94b, unl
 
 | target | result |
 | --- | --- |
-| The 15 scripts of ordinary hangs hold | Some were fixed along the way, such as the link of 2,500 objects and Python's `sendfile`. They were not run as a set. |
-| No crash or hang of plain use or one fault | Missed so far. |
-| A cluster of 0.2.0 rolls up and loses nothing | `scripts/test-upgrade` from 0.2.0's binary passes after the work on speed. |
+| The 15 scripts of ordinary hangs hold | 14 do, each run at 20ddcc4e or after its fix. [A drain while the register is closed](bug-a-drain-waits-for-a-closed-register.md) does not. |
+| No crash or hang of plain use or one fault | **Missed.** Among those left are connections that are taken ahead, partly read writes at the quota, and an attached `serve` whose node has left. |
+| `status` is never healthy while a service cannot accept, or a door is down on a living node | Met, but that a command without `--port` is known not to start only for 20 s after a client's try. |
+| A cluster of 0.2.0 rolls up and loses nothing | `scripts/test-upgrade` from 0.2.0's binary passes at 1e6e63da. An independent test ran 18 rolls, 16 with faults, and found [one regression](bug-an-upgrade-took-a-link-from-under-a-job.md), which is fixed. |
 
 ## The checks
 
 | target | result |
 | --- | --- |
 | Each open bug has a test that is expected to fail | **Missed.** The known issues say "No test yet" where none has been written. |
-| The eased limits and checkers are undone | One of 13 is. Nine seeds are pinned, [five of them new](bug-eight-seeds-that-fewer-packets-turned-up.md). Eight earlier pins and seed 7,543 no longer fail, with no cure. |
-| The tests that were replaced are as strict | Three that an independent reader found weaker are restored. One bound stays raised from 10 to 310 ms, within its promise, and `by_node`'s count of looks from 2,000 to 5,000. The test that a killed node's names are freed needs only one of three. |
-| The latest independent tests find nothing | Three tests of 0.2.0 found 37 new bugs. Four tests of the fixes found 22 more, of which 15 were regressions; the open ones are among the known issues. Two tests of the work on speed and its fixes found three regressions and five older bugs. One regression and four of the older ones are open. |
+| The eased limits and checkers are undone | Nine of 13 are, and what they hid is listed; see [undoing the excuses](undoing-the-excuses.md). Five seeds are pinned. Nine earlier pins and seed 7,543 no longer fail, with no cure. |
+| Planted bugs for each root cause | 16 were added by hand, of which 13 were seen to fail their test. Three causes have none. The whole set has not run. |
+| The tests that were replaced are as strict | Three that an independent reader found weaker are restored. One bound stays raised from 10 to 310 ms, within its promise, and `by_node`'s count of looks from 2,000 to 5,000. |
+| The latest independent tests find nothing | Three tests of 0.2.0 found 37 new bugs. Four tests of the fixes found 22 more, of which 15 were regressions; the open ones are among the known issues. Two tests of the work on speed and its fixes found three regressions and five older bugs. Three tests of 20ddcc4e found 19 more, and tests of the later fixes 9. The open ones are among the known issues. |
 | The last check of all promises, and the final figures | Not begun. |
