@@ -113,13 +113,6 @@ impl Footprint {
     }
 }
 
-/// Every copy tells the arbiter of an ending, since a copy's claim may get there after another's word of it.
-pub(super) fn note_ending(cx: &mut Context, had_name: bool, ledger: &Ledger) {
-    if had_name && ledger.name().is_none() {
-        cx.events.extend(ledger.last_name().cloned().map(Event::NameEnded));
-    }
-}
-
 /// For a copy that stops keeping the name of an inbox that goes on. This node may be the only keeper
 /// that the arbiter knows, so it stays one until `successor` is counted.
 pub(super) fn hand_name_to(cx: &mut Context, ledger: &Ledger, successor: Address) {
