@@ -6,6 +6,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Open
 
+- [Slow clients stop a service for all others](bug-slow-clients-stop-a-service-for-all-others.md)
 - [Nodes below `/tmp` refuse a move of a stage's own files](bug-nodes-below-tmp-refuse-a-move-of-own-files.md)
 - [A drain of a service's node waits while the register is closed](bug-a-drain-waits-for-a-closed-register.md)
 - [A node of a dropped authority is still heard](bug-a-node-of-a-dropped-authority-is-still-heard.md)

@@ -6,7 +6,7 @@ The work began at 5f87f94b, which is 0.2.0. A *script* is an independent test's 
 
 | target | result |
 | --- | --- |
-| The 48 scripts of the gravest bugs hold | 46 hold, in one run near the end; their controls were run as each was fixed. One needs a processor with AMX. [A stalled sharer's loan](bug-a-stall-destroyed-a-loan.md) goes to `recover` and not back to the stream, so its script still fails. |
+| The 48 scripts of the gravest bugs hold | 46 hold at 5ab0fbf3; their controls were run as each was fixed. One needs a processor with AMX. [A stalled sharer's loan](bug-a-stall-destroyed-a-loan.md) goes to `recover` and not back to the stream, so its script still fails. |
 | The mask has an oracle in CI, and the ring's walks have timers and redirections | Done. The mask's finds 7 and 19 faults in 167 lines each at 0.2.0, and none now. |
 | No loss, wrong answer or hole is open | **Missed.** See [the known issues](../docs/known-issues.md). Built and only partly successful: pid locks, a FIFO's early writer, a moved library program's stdout, the order of a loan after a cut. So is [a name under a long `give-up`](bug-a-name-lapses-before-its-streams.md). Not built: a job's output while the register is closed, a lock in a private `$TMPDIR`. |
 | Each fix has a test, an independent test and a journal file | Mostly. [Four faults of the operator's tools](bug-four-faults-of-the-operators-tools.md) have no test here, and the one about 1 GiB was not run again. The fix for AMX is untested. Jobs' keepers, clients' accounts and Go's lookups have had little or no independent test. |
@@ -22,7 +22,7 @@ The work began at 5f87f94b, which is 0.2.0. A *script* is an independent test's 
 | Of 100,000 fresh seeds, a tenth large, none hangs or answers wrongly, and at most 5 have a late or needless error | **Missed.** Of 70,600 at 9e9263c2, of which 700 were large, 14 waited too long, 13 had a late or needless error, and 62 more met a known failure. None answered wrongly, but two of earlier sweeps did. See [the sweep](bug-some-fresh-seeds-fail.md). |
 | The six patches for overload | Five are in. [The sixth](bug-late-passed-for-silent.md) gave up thousands of living nodes in `overload/collapse`, and was taken out. Patience that follows the measured round trip has its place. |
 | Nodes join, and shared pipes flow, behind a round trip of 4 s | Shared pipes do, in the simulator. A real node joins behind 2.5 s; 4 s was not tried. A first move to a new peer is refused there. |
-| The ten scripts of the limits hold, and that of the slow link | The ten do: seven at 20ddcc4e, and three after their fixes. They were not run as a set on the final code. **The slow link's does not.** |
+| The ten scripts of the limits hold, and that of the slow link | **Missed.** Nine hold at 5ab0fbf3. That of [the slow clients](bug-slow-clients-stop-a-service-for-all-others.md) fails in most runs, and the slow link's fails. |
 | Every ration keeps the four rules | [Partly](rations.md). |
 | Ten times a crowd takes at most twenty times as long | Met for the five that were named: 13, 11, 13, 11 and 1.1 times, in one run each. Work still grows with the square of a stream's readers. See [crowds](crowds.md). |
 | The campaigns pass | **Missed.** `overload/collapse` gave up 530, 35 and 17 living nodes at 0a7d6462, beside 761 and 0 at 0.2.0, and all had errors 21 s late or more. The others were not run. |
@@ -52,9 +52,9 @@ Each figure is of three runs on 32 EPYC cores that took turns with 5f87f94b, unl
 
 | target | result |
 | --- | --- |
-| The 15 scripts of ordinary hangs hold | 14 do, each run at 20ddcc4e or after its fix. [A drain while the register is closed](bug-a-drain-waits-for-a-closed-register.md) does not. |
+| The 15 scripts of ordinary hangs hold | 14 do at 5ab0fbf3. [A drain while the register is closed](bug-a-drain-waits-for-a-closed-register.md) does not. |
 | No crash or hang of plain use or one fault | **Missed.** Among those left are connections that are taken ahead, partly read writes at the quota, and an attached `serve` whose node has left. |
-| `status` is never healthy while a service cannot accept, or a door is down on a living node | Met, but that a command without `--port` is known not to start only for 20 s after a client's try. |
+| `status` is never healthy while a service cannot accept, or a door is down on a living node | **Missed** beside hundreds of stalled clients. And a command without `--port` is known not to start only for 20 s after a client's try. |
 | A cluster of 0.2.0 rolls up and loses nothing | `scripts/test-upgrade` from 0.2.0's binary passes at 1e6e63da. An independent test ran 18 rolls, 16 with faults, and found [one regression](bug-an-upgrade-took-a-link-from-under-a-job.md), which is fixed. |
 
 ## The checks
